@@ -61,6 +61,8 @@ pub enum Timer {
     ProvisionalRecordTimeout,
     /// A full poll stops waiting for devices that it has polled repeatedly.
     FullPollTimeout,
+    /// A full poll stops waiting for the collecting sites of the late shards.
+    ShardCarry,
     /// The leader may send the next receipts and hints.
     RecordReceipt,
     /// A restarted leader asks for the records that it had confirmed.

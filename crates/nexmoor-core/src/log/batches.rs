@@ -2,47 +2,23 @@
 //!
 //! Invariant: a member signs a batch only once its table is durable.
 
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::chunks::{AttestedChunk, ChunkStore};
 use super::time_checks::{build_batch_clock, is_batch_signable};
 use crate::clock::{poll_time_check, refuse_time};
-use crate::crypto::{Digest, encode_value};
+use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::{find_expired_cycle, rank_batch};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::Table;
 use crate::wire::{
-    Batch, BatchHeader, Certificate, Certified, ChunkId, ConfirmationStatus, Dependency, Item, NodeSet,
-    Record, RecordChunk, Signed, Statement, Threshold,
+    Batch, BatchHeader, Certificate, Certified, ChunkId, ChunkSelection, ConfirmationStatus, Dependency,
+    Item, NodeSet, PackedShardBatch, Record, RecordChunk, Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
-
-/// The records in one chunk, which then fills about one frame.
-pub(super) const CHUNK_SIZE: usize = 10;
-/// A larger record from a corrupt device could make the chunk that holds it too large to send.
-const MAX_RECORD_BYTES: usize = crate::link::MAX_MESSAGE_BYTES / (CHUNK_SIZE + 1);
-/// The records that are kept from one leader, for each device of the region.
-const MAX_RECORDS_PER_DEVICE: usize = 4;
-
-/// Returns how many of the latest records from one leader a member of a site of `region` keeps.
-pub(super) fn compute_record_capacity(mesh: &Mesh, region: ZoneId) -> usize {
-    MAX_RECORDS_PER_DEVICE * mesh.get_zone_nodes(region).len().max(CHUNK_SIZE)
-}
-
-pub(super) fn compute_chunk_id(chunk: &RecordChunk) -> ChunkId {
-    Digest::compute("record chunk", chunk).to_prefix()
-}
-
-/// Returns whether the device of `signed` is in `region` and has signed it.
-pub(super) fn verify_record(environment: &Environment, region: ZoneId, signed: &Signed<Record>) -> bool {
-    let (mesh, node) = (&environment.mesh, signed.content.node);
-    mesh.has_node(node)
-        && mesh.is_in_zone(node, region)
-        && encode_value(signed).len() <= MAX_RECORD_BYTES
-        && environment.verify_value(signed)
-}
 
 /// A certified batch whose table is stored.
 pub(super) struct HeldBatch {
@@ -64,21 +40,20 @@ impl HeldBatch {
 pub(crate) struct Batches {
     region: ZoneId,
     round: Round,
-    /// The verified chunks of each leader with the round in which they arrived, oldest first.
-    chunks: BTreeMap<NodeId, VecDeque<(ChunkId, Arc<RecordChunk>, Round)>>,
+    chunks: ChunkStore,
     certified: Vec<HeldBatch>,
 }
 
 impl Batches {
     pub fn new(region: ZoneId) -> Self {
-        Self { region, round: Round(0), chunks: BTreeMap::new(), certified: Vec::new() }
+        Self { region, round: Round(0), chunks: ChunkStore::default(), certified: Vec::new() }
     }
 
     /// Drops the state of decided rounds, and expired batches. A chunk stays for one more, since its batch may have missed its round.
     pub fn follow_log(&mut self, runtime: &Runtime) {
         if self.round != runtime.get_next_round() {
-            let previous = core::mem::replace(&mut self.round, runtime.get_next_round());
-            self.chunks.values_mut().for_each(|held| held.retain(|(_, _, round)| *round >= previous));
+            self.round = runtime.get_next_round();
+            self.chunks.start_round(&runtime.environment.mesh, self.round);
             self.certified.clear();
         }
         self.certified.retain(|held| find_expired_cycle(&runtime.environment, held.arrival).is_none());
@@ -95,27 +70,31 @@ impl Batches {
         if round > self.round {
             return Verdict::Deferred;
         }
-        let (environment, id) = (&runtime.environment, compute_chunk_id(chunk));
-        if !runtime.get_configuration().get_sites(&environment.mesh, self.region).contains(leader)
-            || chunk.len() > CHUNK_SIZE
-        {
-            return Verdict::Done;
+        match runtime.get_configuration().get_sites(&runtime.environment.mesh, self.region).contains(leader) {
+            true => self.chunks.insert_signed(&runtime.environment, (self.region, leader), chunk),
+            false => Verdict::Done,
         }
-        let held = self.chunks.entry(leader).or_default();
-        // A chunk that is sent again becomes the newest.
-        let copy = held.iter().position(|(other, ..)| *other == id).and_then(|index| held.remove(index));
-        if copy.is_none()
-            && leader != environment.node
-            && !chunk.iter().all(|signed| verify_record(environment, self.region, signed))
-        {
-            return Verdict::Garbled;
-        }
-        held.push_back((id, copy.map_or_else(|| chunk.clone(), |(_, chunk, _)| chunk), self.round));
-        let capacity = compute_record_capacity(&environment.mesh, self.region);
-        while held.iter().map(|(_, chunk, _)| chunk.len().max(1)).sum::<usize>() > capacity {
-            held.pop_front();
-        }
-        Verdict::Done
+    }
+
+    /// Stores a batch of one of the region's shards, from a member of its collecting site or of a storing site.
+    pub fn handle_shard_batch(
+        &mut self,
+        runtime: &Runtime,
+        sender: NodeId,
+        packed: &Arc<PackedShardBatch>,
+    ) -> Result<Arc<AttestedChunk>, Verdict> {
+        let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
+        let site = configuration.collecting_sites.get(&packed.header.shard).ok_or(Verdict::Done)?;
+        // The sender may be a new member.
+        (site.contains(sender) || configuration.get_sites(mesh, self.region).contains(sender))
+            .then_some(())
+            .ok_or(Verdict::Deferred)?;
+        self.chunks.insert_attested(&runtime.environment, (site, sender), packed)
+    }
+
+    /// Returns the shard batch with `id`.
+    pub fn find_shard_batch(&self, mesh: &Mesh, id: ChunkId) -> Option<Item> {
+        Some(self.chunks.find_attested(id)?.build_reply(mesh))
     }
 
     /// Returns the certified batch that has `digest`, or whose table has it.
@@ -143,14 +122,14 @@ impl Batches {
         Some(table.apply_records(mesh, self.round, clock.as_ref(), records.into_values()))
     }
 
-    /// Votes for the batch of the `merged` batches and the chunks with `ids`, once its table is durable. Refuses it
+    /// Votes for the batch of the `merged` batches and the records in `selection`, once its table is durable. Refuses it
     /// at the leader's limit of tables.
     pub fn handle_sign_batch(
         &mut self,
         runtime: &mut Runtime,
         request: &RequestHeader,
         header: BatchHeader,
-        (merged, ids, unheard): (&[Digest], &[ChunkId], &NodeSet),
+        (merged, selection, unheard): (&[Digest], &ChunkSelection, &NodeSet),
     ) -> Verdict {
         if poll_time_check(runtime) {
             return Verdict::Deferred;
@@ -160,15 +139,14 @@ impl Batches {
             return Verdict::Done;
         }
         let (mesh, Self { region, round, .. }) = (runtime.environment.mesh.clone(), &*self);
-        let find_chunk =
-            |id: &ChunkId| Some(&self.chunks.get(&request.author)?.iter().find(|(other, ..)| other == id)?.1);
-        let lacking_chunks =
-            ids.iter().filter(|id| find_chunk(id).is_none()).copied().map(Dependency::Records);
+        let (records, lacking_chunks) = match self.chunks.select_records(&mesh, *region, selection) {
+            Ok(records) => (records, Vec::new()),
+            Err(lacking) => (Vec::new(), lacking),
+        };
         let lacking_batches =
             merged.iter().copied().filter(|digest| self.find_batch(&mesh, *digest).is_none());
-        let lacking = Vec::from_iter(lacking_chunks.chain(lacking_batches.map(Dependency::Batch)));
-        let records =
-            ids.iter().filter_map(find_chunk).flat_map(|chunk| chunk.iter()).map(|signed| &signed.content);
+        let lacking = [lacking_chunks, lacking_batches.map(Dependency::Batch).collect()].concat();
+        let records = records.into_iter();
         let table = lacking
             .is_empty()
             .then(|| self.build_table(runtime, merged, records, header.closed_ms))

@@ -4,14 +4,18 @@
 
 mod acknowledgment;
 mod batches;
+mod chunks;
 mod client;
 mod collector;
 mod disk_monitor;
 mod expiry;
 mod input_timer;
+mod poll_times;
 mod pool;
 mod rank;
+mod receipts;
 mod requests;
+mod shard;
 pub(crate) mod submitter;
 mod summarizer;
 mod tables;
@@ -19,12 +23,14 @@ mod time_checks;
 
 pub(crate) use self::batches::Batches;
 pub(crate) use self::client::{Client, EntryView};
-pub(crate) use self::collector::{Collector, get_grace_limit};
+pub(crate) use self::collector::Collector;
 pub(crate) use self::disk_monitor::DiskMonitor;
 pub(crate) use self::expiry::find_expired_cycle;
 pub(crate) use self::input_timer::{StoredDates, SubmissionTime};
+pub(crate) use self::poll_times::get_grace_limit;
 pub(crate) use self::rank::rank_batch;
 pub(crate) use self::requests::RoundRequests;
+pub(crate) use self::shard::ShardMember;
 pub(crate) use self::summarizer::Summarizer;
 pub(crate) use self::tables::TableFetcher;
 pub(crate) use self::time_checks::{build_input_clock, is_recent};

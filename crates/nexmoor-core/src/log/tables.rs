@@ -46,7 +46,7 @@ impl TableFetcher {
         else {
             return Verdict::Done;
         };
-        let table = Table::create_blank(&runtime.environment.mesh, self.region, false).apply_delta(bytes);
+        let table = Table::decode_entries(self.entry_count, bytes);
         let Some(table) = table.filter(|table| table.get_digest() == digest) else { return Verdict::Garbled };
         runtime.store.modify_state().member.tables.insert_table(Arc::new(table), self.region, round, None);
         Verdict::Done

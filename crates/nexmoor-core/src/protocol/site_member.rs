@@ -2,12 +2,13 @@
 
 use crate::log::{Batches, Collector, Summarizer, TableFetcher};
 use crate::pipeline::{Computations, RegionStages};
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
-use crate::wire::{ConfirmationStatus, Dependency, Item, Progress, RequestBody};
-use crate::{Mesh, ZoneId};
+use crate::wire::{ConfirmationStatus, Dependency, Item, PackedShardBatch, Progress, RequestBody, Threshold};
+use crate::{Mesh, NodeId, ZoneId};
 
 pub(super) struct SiteMember {
     region: ZoneId,
@@ -50,6 +51,7 @@ impl SiteMember {
     pub fn find_item(&self, runtime: &Runtime, dependency: Dependency) -> Option<Item> {
         self.collector.find_item(&runtime.environment.mesh, dependency).or_else(|| match dependency {
             Dependency::Batch(digest) => self.batches.find_item(runtime, digest),
+            Dependency::Records(id) => self.batches.find_shard_batch(&runtime.environment.mesh, id),
             Dependency::Commits(prefix) => self.stages.find_commits(prefix),
             _ => None,
         })
@@ -68,6 +70,29 @@ impl SiteMember {
         if self.collector.handle_record(runtime, (record, arrival.source), *needs_reply, is_for_recipient) {
             self.stages.handle_fetch(runtime, computations, record.content.node, &[], false);
         }
+    }
+
+    /// Stores a shard batch. One that `is_offer` joins this member's next batch, whose signers get it at once.
+    pub fn handle_shard_batch(
+        &mut self,
+        runtime: &mut Runtime,
+        source: NodeId,
+        packed: &Arc<PackedShardBatch>,
+        is_offer: bool,
+    ) -> Verdict {
+        let chunk = match self.batches.handle_shard_batch(runtime, source, packed) {
+            Ok(chunk) => chunk,
+            Err(verdict) => return verdict,
+        };
+        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+        let sites = configuration.get_sites(&mesh, self.region);
+        if let Some(site) = sites.find_site(runtime.environment.node).filter(|_| is_offer) {
+            self.collector.handle_shard_batch(runtime, &chunk, source);
+            let copy = Item::ShardBatch { batch: packed.clone(), is_offer: false };
+            runtime.send_to_signers(&Threshold::for_batch(&mesh, sites, site), &copy);
+            runtime.send_confirmation(source, chunk.digest, ConfirmationStatus::Done);
+        }
+        Verdict::Done
     }
 
     /// Answers a device's fetch of the outcomes that it has not `held`, or tells it to ask the next member. Returns false

@@ -1,4 +1,5 @@
-//! Encodes a table as its difference from another, column by column, in about 3 bytes for each new input.
+//! Encodes a table column by column: whole for disks and archives, and as its difference from another for the radio, in
+//! about 2 bytes for each new input.
 
 use alloc::vec::Vec;
 
@@ -7,31 +8,33 @@ use serde::{Deserialize, Serialize};
 use crate::Round;
 use crate::crypto::{Digest, encode_value};
 use crate::table::{Entry, EntryInput, Table};
-use crate::wire::{Boot, RecordVersion, decode_integers, encode_integers};
+use crate::wire::{
+    Boot, RecordVersion, compute_divisor, decode_integers, encode_integers, pack_rows, unpack_rows,
+};
 
 /// Sensors report few decimals, so most values are multiples of the reciprocal of this.
 const DECIMAL_SCALE: f64 = 1e6;
 /// The columns that precede those of the values, of which there are two for each.
 const FIXED_COLUMN_COUNT: usize = 9;
-/// The columns that follow those of the values. A delta omits them unless one changes, as release 0.3.0 lacks them.
+/// The columns that follow those of the values. A stored table omits them while they are zero, as release 0.3.0 lacks them.
 const EXTENSION_COLUMN_COUNT: usize = 1;
 /// Bounds what a stored or received table can make its reader allocate.
 const MAX_CELL_COUNT: usize = 1 << 19;
 
-fn encode_boot(boot: Boot) -> u64 {
+pub(crate) fn encode_boot(boot: Boot) -> u64 {
     boot.0.iter().fold(0, |bits, byte| bits << 8 | u64::from(*byte))
 }
 
-fn decode_boot(bits: u64) -> Boot {
+pub(crate) fn decode_boot(bits: u64) -> Boot {
     Boot(core::array::from_fn(|index| bits.to_be_bytes()[index + 2]))
 }
 
-fn decode_real([scaled, residual]: [u64; 2]) -> f64 {
+pub(crate) fn decode_real([scaled, residual]: [u64; 2]) -> f64 {
     f64::from_bits((scaled as i64 as f64 / DECIMAL_SCALE).to_bits() ^ residual)
 }
 
 /// Returns a short decimal as its scaled value and 0, and any other real as 0 and its bits.
-fn encode_real(real: f64) -> [u64; 2] {
+pub(crate) fn encode_real(real: f64) -> [u64; 2] {
     let decimal = [libm::round(real * DECIMAL_SCALE) as i64 as u64, 0];
     if decode_real(decimal).to_bits() == real.to_bits() { decimal } else { [0, real.to_bits()] }
 }
@@ -124,10 +127,6 @@ fn decode_row(row: &[u64]) -> Option<Entry> {
     })
 }
 
-fn compute_divisor(first: u64, second: u64) -> u64 {
-    if second == 0 { first } else { compute_divisor(second, first % second) }
-}
-
 /// Appends which of `differences` are not zero, and those as multiples of a common step above their minimum.
 fn encode_column(differences: &[i64], bytes: &mut Vec<u8>) {
     encode_integers(&Vec::from_iter(differences.iter().map(|difference| u64::from(*difference != 0))), bytes);
@@ -157,48 +156,71 @@ fn encode_rows(entries: &[Entry], field_count: usize) -> Vec<Vec<u64>> {
     entries.iter().map(|entry| encode_row(entry, field_count)).collect()
 }
 
-fn encode_entries(entries: &[Entry], base: &[Entry]) -> Vec<u8> {
-    let field_count =
-        entries.iter().find_map(|entry| entry.input.as_ref()?.values.as_ref()).map_or(0, Vec::len);
-    let (rows, base_rows) = (encode_rows(entries, field_count), encode_rows(base, field_count));
-    let mut bytes = encode_value(&field_count);
-    let (pairs, extension_start) = (rows.iter().zip(&base_rows), FIXED_COLUMN_COUNT + 2 * field_count);
-    let has_extension = pairs.clone().any(|(row, base)| row[extension_start..] != base[extension_start..]);
-    for column in 0..extension_start + usize::from(has_extension) * EXTENSION_COLUMN_COUNT {
-        let differences = pairs.clone().map(|(row, base)| row[column].wrapping_sub(base[column]) as i64);
-        encode_column(&Vec::from_iter(differences), &mut bytes);
-    }
-    bytes
+fn count_fields(entries: &[Entry]) -> usize {
+    entries.iter().find_map(|entry| entry.input.as_ref()?.values.as_ref()).map_or(0, Vec::len)
 }
 
-fn decode_entries(base: &[Entry], bytes: &[u8]) -> Option<Table> {
-    let (field_count, mut bytes) = postcard::take_from_bytes::<u16>(bytes).ok()?;
+/// Removes the number of input fields from the front of `bytes`, unless `entry_count` such entries are too large.
+fn take_field_count(entry_count: usize, bytes: &mut &[u8]) -> Option<usize> {
+    let field_count;
+    (field_count, *bytes) = postcard::take_from_bytes::<u16>(bytes).ok()?;
     let column_count = FIXED_COLUMN_COUNT + 2 * usize::from(field_count);
-    (base.len().saturating_mul(column_count) <= MAX_CELL_COUNT).then_some(())?;
-    let mut rows = encode_rows(base, field_count.into());
-    (0..column_count).try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
-    if !bytes.is_empty() {
-        (column_count..column_count + EXTENSION_COLUMN_COUNT)
-            .try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
-    }
-    let entries = rows.iter().map(|row| decode_row(row)).collect::<Option<_>>()?;
-    bytes.is_empty().then(|| Table::new(entries))
+    (entry_count.saturating_mul(column_count) <= MAX_CELL_COUNT).then_some(field_count.into())
 }
 
 impl Table {
-    /// Encodes the table as its difference from `base`, a table of the same region.
-    pub fn encode_delta(&self, base: &Self) -> Vec<u8> {
-        encode_entries(self.get_entries(), base.get_entries())
+    /// Encodes the table in the stored format.
+    pub fn encode_entries(&self) -> Vec<u8> {
+        let field_count = count_fields(self.get_entries());
+        let (rows, mut bytes) = (encode_rows(self.get_entries(), field_count), encode_value(&field_count));
+        let extension_start = FIXED_COLUMN_COUNT + 2 * field_count;
+        let has_extension = rows.iter().any(|row| row[extension_start..] != [0; EXTENSION_COLUMN_COUNT]);
+        for column in 0..extension_start + usize::from(has_extension) * EXTENSION_COLUMN_COUNT {
+            encode_column(&Vec::from_iter(rows.iter().map(|row| row[column] as i64)), &mut bytes);
+        }
+        bytes
     }
 
-    /// Encodes the table as its difference from a blank one.
-    pub fn encode_entries(&self) -> Vec<u8> {
-        encode_entries(self.get_entries(), &alloc::vec![Entry::default(); self.get_entries().len()])
+    /// Reverses [`Self::encode_entries`]. The caller must compare the digest with a certified one.
+    pub fn decode_entries(entry_count: usize, mut bytes: &[u8]) -> Option<Self> {
+        let column_count = FIXED_COLUMN_COUNT + 2 * take_field_count(entry_count, &mut bytes)?;
+        let mut rows = alloc::vec![alloc::vec![0; column_count + EXTENSION_COLUMN_COUNT]; entry_count];
+        (0..column_count).try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
+        if !bytes.is_empty() {
+            (column_count..column_count + EXTENSION_COLUMN_COUNT)
+                .try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
+        }
+        let entries = rows.iter().map(|row| decode_row(row)).collect::<Option<_>>()?;
+        bytes.is_empty().then(|| Self::new(entries))
+    }
+
+    /// Encodes which entries differ from those of `base`, a table of the same region, and how.
+    pub fn encode_delta(&self, base: &Self) -> Vec<u8> {
+        let field_count = count_fields(self.get_entries());
+        let pairs = self.get_entries().iter().zip(base.get_entries());
+        let is_changed = |(entry, base): &(&Entry, &Entry)| {
+            encode_row(entry, field_count) != encode_row(base, field_count)
+        };
+        let changes = Vec::from_iter(pairs.clone().map(|pair| Vec::from([is_changed(&pair).into()])));
+        let encode_pair = |(entry, base)| (encode_row(entry, field_count), encode_row(base, field_count));
+        let (rows, base_rows): (Vec<_>, Vec<_>) = pairs.filter(is_changed).map(encode_pair).unzip();
+        let mut bytes = encode_value(&field_count);
+        pack_rows(&changes, &alloc::vec![Vec::from([0]); changes.len()], &mut bytes);
+        pack_rows(&rows, &base_rows, &mut bytes);
+        bytes
     }
 
     /// Returns the table that `delta` encodes. The caller must compare its digest with a certified one.
-    pub fn apply_delta(&self, delta: &[u8]) -> Option<Self> {
-        decode_entries(self.get_entries(), delta)
+    pub fn apply_delta(&self, mut delta: &[u8]) -> Option<Self> {
+        let mut entries = self.get_entries().to_vec();
+        let field_count = take_field_count(entries.len(), &mut delta)?;
+        let changes = unpack_rows(alloc::vec![Vec::from([0]); entries.len()], &mut delta)?;
+        let changed = Vec::from_iter(entries.iter_mut().zip(changes).filter(|(_, change)| change[0] == 1));
+        let base_rows = changed.iter().map(|(entry, _)| encode_row(entry, field_count)).collect();
+        for ((entry, _), row) in changed.into_iter().zip(unpack_rows(base_rows, &mut delta)?) {
+            *entry = decode_row(&row)?;
+        }
+        delta.is_empty().then(|| Self::new(entries))
     }
 }
 
@@ -216,8 +238,7 @@ impl TryFrom<EncodedTable> for Table {
     type Error = &'static str;
 
     fn try_from(EncodedTable(entry_count, bytes): EncodedTable) -> Result<Self, Self::Error> {
-        decode_entries(&alloc::vec![Entry::default(); entry_count.into()], &bytes)
-            .ok_or("a table is truncated or too large")
+        Self::decode_entries(entry_count.into(), &bytes).ok_or("a table is truncated or too large")
     }
 }
 
@@ -245,11 +266,11 @@ mod tests {
     }
 
     #[test]
-    fn a_steady_delta_takes_under_three_bytes_for_each_device() {
+    fn a_steady_delta_takes_under_18_bits_for_each_device() {
         let base = create_table(7, |index| (30_000 + index) as f64 / 1e5);
         let table = create_table(8, |index| (30_000 + index * 7919 % 2000) as f64 / 1e5);
         let delta = table.encode_delta(&base);
-        assert!(delta.len() < 3 * 250, "{} bytes", delta.len());
+        assert!(delta.len() * 8 < 18 * 250, "{} bytes", delta.len());
         assert_eq!(base.apply_delta(&delta), Some(table));
     }
 

@@ -18,6 +18,7 @@ use crate::wire::{Boot, NodeSet, Record};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 pub use self::boot::{BootState, HeldInput};
+pub(crate) use self::codec::{decode_boot, decode_real, encode_boot, encode_real};
 pub use self::dating::BatchClock;
 pub use self::entry::{Entry, EntryInput};
 pub use self::store::TableStore;

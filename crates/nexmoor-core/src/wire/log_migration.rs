@@ -13,7 +13,7 @@ use super::{
 use crate::command::VersionedParameter;
 use crate::crypto::Digest;
 use crate::manifest::{Committee, KeyPrefix};
-use crate::table::{Entry, Table};
+use crate::table::Table;
 use crate::{NodeId, Round, ZoneId};
 
 /// A committee of an earlier log.
@@ -112,7 +112,7 @@ impl EncodedCarriedTable {
 
     /// Returns the table, which has one entry for each key.
     pub fn decode_table(&self) -> Option<CarriedTable> {
-        let table = Table::new(alloc::vec![Entry::default(); self.keys.len()]).apply_delta(&self.entries)?;
+        let table = Table::decode_entries(self.keys.len(), &self.entries)?;
         Some(CarriedTable { fields: self.fields.clone(), keys: self.keys.clone(), table: Arc::new(table) })
     }
 }

@@ -17,8 +17,7 @@ pub fn are_faults_tolerated(mesh: &Mesh, faults: &[Fault]) -> bool {
     let corrupt_nodes = collect_nodes(faults, FaultKind::is_corrupt_firmware);
     let faulty_nodes =
         &corrupt_nodes | &collect_nodes(faults, |kind| matches!(kind, FaultKind::StaleDisk { .. }));
-    let Configuration { council, roots, regions, .. } = &**mesh.get_first_configuration();
-    regions.iter().flat_map(|sites| &sites.0).chain(roots).chain([council]).all(|committee| {
+    mesh.get_first_configuration().list_committees().all(|committee| {
         let count_members =
             |nodes: &BTreeSet<NodeId>| nodes.iter().filter(|node| committee.contains(**node)).count();
         count_members(&faulty_nodes) <= committee.get_fault_tolerance()

@@ -27,6 +27,8 @@ pub enum MeshSize {
     Small,
     /// 100 to 400 devices.
     Large,
+    /// 24 to 120 devices, in regions of several shards.
+    Sharded,
 }
 
 /// A client's call outside the scenario's input windows.
@@ -81,11 +83,14 @@ fn sample_options(generator: &mut Generator, seed: u64, size: MeshSize) -> Gener
             (&[Farms, Farms, Farms, Grid, Chain, Dense, Uneven, Robust], &["0", "6", "16", "340"])
         }
         MeshSize::Large => (&[Farms, Farms, Farms, Grid, Uneven], &["60", "120", "340"]),
+        MeshSize::Sharded => (&[Farms, Farms, Farms, Grid, Uneven], &["30", "60", "340"]),
     };
     let topology = choose_item(generator, topologies);
     // Small meshes are cheap and have the fewest spare devices, so they get most of the seeds.
     let sizes = match generator.random_range(0..100) {
         _ if size == MeshSize::Large => 100..=400,
+        0..70 if size == MeshSize::Sharded => 24..=60,
+        _ if size == MeshSize::Sharded => 60..=120,
         0..10 => 1..=4,
         10..50 => 4..=8,
         50..85 => 7..=14,
@@ -124,6 +129,9 @@ fn sample_options(generator: &mut Generator, seed: u64, size: MeshSize) -> Gener
     let mut overrides =
         Vec::from(settings.map(|(key, values)| (key.into(), choose_item(generator, values).into())));
     overrides.extend(generator.random_bool(0.1).then(|| ("input_replicas".into(), "0".into())));
+    if size == MeshSize::Sharded {
+        overrides.push(("shard_size".into(), choose_item(generator, &["8", "12", "20"]).into()));
+    }
     let radio_profile = if generator.random_bool(0.75) {
         DEFAULT_RADIO_PROFILE
     } else {

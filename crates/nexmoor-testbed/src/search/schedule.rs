@@ -133,12 +133,16 @@ impl Builder<'_> {
     fn sample_node(&mut self) -> u32 {
         if self.generator.random_bool(0.7) {
             let configuration = self.mesh.get_first_configuration();
-            let groups = [
+            let mut groups = vec![
                 self.mesh.get_nodes().collect(),
                 configuration.council.members.clone(),
                 configuration.list_proposers(),
                 choose_item(self.generator, &configuration.regions).0.remove(0).members,
             ];
+            let collecting_sites = Vec::from_iter(configuration.collecting_sites.values());
+            if !collecting_sites.is_empty() {
+                groups.push(choose_item(self.generator, &collecting_sites).members.clone());
+            }
             let nodes = choose_item(self.generator, &groups);
             self.last_node = choose_item(self.generator, &nodes).0;
         }

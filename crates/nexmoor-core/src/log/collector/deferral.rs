@@ -34,9 +34,9 @@ impl Collector {
             true => (&mut self.pool, &mut self.deferred),
             false => (&mut self.deferred, &mut self.pool),
         };
-        let moved = source.take_records(|pooled| !is_deferring || changes_snapshot(&pooled.signed.content));
-        for signed in &moved {
-            target.insert_record(signed, false);
+        let moved = source.take_records(|pooled| !is_deferring || changes_snapshot(&pooled.record));
+        for record in &moved {
+            target.insert_record(record, false);
         }
         if !moved.is_empty() {
             if is_deferring {

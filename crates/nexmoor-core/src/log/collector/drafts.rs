@@ -12,6 +12,7 @@ use super::FullPoll;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::batches::{Batches, build_item};
+use crate::log::chunks::Chunk;
 use crate::log::find_expired_cycle;
 use crate::log::pool::RecordPool;
 use crate::log::rank::{find_full_poll_cycle, is_current_full_poll};
@@ -24,8 +25,8 @@ use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{
-    Batch, BatchHeader, ChunkId, Dependency, Item, NodeSet, Notice, RecordChunk, RequestBody, RoundTrigger,
-    Statement, Threshold,
+    Batch, BatchHeader, ChunkId, ChunkSelection, Dependency, Item, NodeSet, Notice, RequestBody,
+    RoundTrigger, Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -33,7 +34,8 @@ use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 struct Draft {
     batch: Batch,
     merged: Vec<Digest>,
-    chunks: Vec<(ChunkId, Arc<RecordChunk>)>,
+    chunks: Vec<(ChunkId, Chunk)>,
+    selection: ChunkSelection,
     unheard: NodeSet,
     certified: Option<(Digest, Item)>,
     /// Whether it repeats a table that the signers hold, and so does not count against their limit.
@@ -184,10 +186,9 @@ impl Drafts {
     pub fn find_item(&self, mesh: &Mesh, dependency: Dependency) -> Option<Item> {
         let draft = self.latest.as_ref()?;
         match dependency {
-            Dependency::Records(id) => Some(Item::Records(
-                self.round,
-                draft.chunks.iter().find(|(other, _)| *other == id)?.1.clone(),
-            )),
+            Dependency::Records(id) => Some(
+                draft.chunks.iter().find(|(other, _)| *other == id)?.1.build_reply(mesh, Some(self.round)),
+            ),
             Dependency::Batch(digest) if draft.batch.get_digest(mesh) == digest => {
                 Some(draft.certified.as_ref()?.1.clone())
             }
@@ -341,7 +342,7 @@ impl Drafts {
         &mut self,
         runtime: &mut Runtime,
         batches: &Batches,
-        pool: &RecordPool,
+        pool: &mut RecordPool,
         full_poll: Option<&FullPoll>,
         is_confirmed: impl Fn(NodeId) -> bool,
     ) -> Option<()> {
@@ -380,11 +381,12 @@ impl Drafts {
         };
         let batch = Batch { round: self.round, region: self.region, table: table.get_digest(), header };
         self.tables.insert(batch.table);
-        let chunks = if is_repeated { Vec::new() } else { pool.get_chunks().to_vec() };
+        let (chunks, selection) = if is_repeated { Default::default() } else { pool.select_chunks() };
         self.latest = Some(Draft {
             batch,
             merged,
             chunks,
+            selection,
             unheard,
             certified: None,
             is_repeated,
@@ -482,7 +484,7 @@ impl Drafts {
         threshold: Threshold,
     ) -> Option<()> {
         self.report_failed_sites(runtime, sites);
-        let (Draft { batch, merged, chunks, unheard, certified, .. }, node) =
+        let (Draft { batch, merged, selection, unheard, certified, .. }, node) =
             (self.latest.as_mut()?, runtime.environment.node);
         let (Batch { round, region, header, .. }, timing) = (*batch, runtime.environment.timing);
         let is_other_site =
@@ -493,7 +495,7 @@ impl Drafts {
                 region,
                 header,
                 merged: merged.clone(),
-                chunks: chunks.iter().map(|(id, _)| *id).collect(),
+                chunks: selection.clone(),
                 unheard: unheard.clone(),
             };
             let signed = runtime.poll_certificate(Topic::SignBatch(region), threshold, batch, build_body)?;

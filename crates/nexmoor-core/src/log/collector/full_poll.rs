@@ -4,10 +4,12 @@ use super::{Collector, FullPoll};
 use crate::crypto::Digest;
 use crate::timer::Timer;
 
+use super::shards::Delegation;
+use crate::log::poll_times::{compute_lead, compute_remaining_time, get_grace_limit, polls_provisional};
 use crate::log::rank::find_ended_cycle;
 use crate::manifest::Sites;
 use crate::runtime::Runtime;
-use crate::table::{Entry, TableStore};
+use crate::table::TableStore;
 use crate::time::Duration;
 use crate::transport::{Audience, OutboundRequest, ProbeTarget, Topic};
 use crate::wire::RequestBody;
@@ -18,11 +20,6 @@ use alloc::collections::BTreeSet;
 const POLL_TIMEOUT_COUNT: u32 = 2;
 /// A mesh with more absent devices than this, and than 2%, is degraded.
 const MIN_DEGRADED_COUNT: usize = 10;
-
-/// Returns the share of the workflow's deadline that a full poll may spend on late records.
-pub(crate) fn get_grace_limit(mesh: &Mesh) -> Duration {
-    mesh.get_policy().deadline / 7
-}
 
 /// Returns how long after its end a full poll waits at most, if its poll has had a `lead` that gave every device its
 /// chance. `absent_count` is that of the previous round.
@@ -44,12 +41,6 @@ fn compute_grace_time(
     }
 }
 
-/// Returns whether a poll goes on after a provisional record, since the next one may be lost. In a period shorter than the
-/// deadline, the replies would delay the round into the next cycle.
-pub(super) fn polls_provisional(mesh: &Mesh) -> bool {
-    mesh.get_policy().period >= mesh.get_policy().deadline
-}
-
 impl Collector {
     /// Returns the devices that another leader's current full poll has heard.
     fn list_heard_elsewhere(&self, runtime: &Runtime) -> BTreeSet<NodeId> {
@@ -65,6 +56,25 @@ impl Collector {
         entries.filter(|(_, entry)| entry.record_round == self.attempt.round).map(|(node, _)| *node).collect()
     }
 
+    /// Returns whether a collecting site polls `node` for the full poll.
+    fn is_delegated(&self, mesh: &Mesh, node: NodeId) -> bool {
+        self.attempt
+            .full_poll
+            .as_ref()
+            .is_some_and(|poll| poll.delegation.shards.contains(&mesh.get_node_shard(node)))
+    }
+
+    /// Returns whether a full poll waits for `node`: it was present in the previous one, has been heard since, or is needed.
+    pub(super) fn is_expected(&self, runtime: &Runtime, node: NodeId) -> bool {
+        let (previous, base) = (runtime.get_latest_proposal(), runtime.find_decided_table(self.region));
+        let entry = base.map(|base| base.get_entry(&runtime.environment.mesh, node));
+        (entry.is_some_and(|entry| entry.record_round >= previous.full_poll_round && !entry.is_faulty)
+            || self.pool.find_record(node).is_some()
+            || !self.has_replicas
+            || previous.get_header().is_some_and(|header| header.membership.missing.contains(node)))
+            && !previous.operator_values.suspended.contains(node)
+    }
+
     pub(super) fn get_transit_time(&mut self, runtime: &mut Runtime) -> Duration {
         let Runtime { environment, transport, .. } = runtime;
         *self.attempt.transit_time.get_or_insert_with(|| {
@@ -77,19 +87,13 @@ impl Collector {
     pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) -> bool {
         let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
         let is_first = self.find_other_leader(runtime).is_none();
-        let policy = environment.mesh.get_policy();
-        let remaining = cycle.map_or(Duration::ZERO, |cycle| {
-            // The margin leaves most of a short cycle to its round. The next cycle would postpone an open full poll.
-            let (window, period) = policy.get_cycle_lengths(cycle);
-            let margin = (environment.timing.get_timeout(0) / 2).min(period.saturating_sub(window) / 8);
-            (policy.get_window_end(cycle) + margin).saturating_sub(environment.get_mesh_time())
-        });
-        // No proposer with a right clock asks this early, and an open full poll holds back every batch.
-        let remaining = Some(remaining)
-            .filter(|time| *time <= environment.timing.get_round_timeout())
-            .unwrap_or_default();
-        // An earlier poll would reach many devices before their input, and so double their records.
-        let lead = (transit_time * 5 / 2).min(environment.get_cycle_position().window / 4);
+        // A stand-in polls the devices itself, since the collecting sites deliver to the first member.
+        let mut delegation = Delegation::default();
+        delegation.shards = if is_first { self.list_shards(runtime) } else { BTreeSet::new() };
+        let margin =
+            if delegation.shards.is_empty() { environment.timing.get_timeout(0) / 2 } else { Duration::ZERO };
+        let (remaining, lead) =
+            (compute_remaining_time(environment, cycle, margin), compute_lead(environment, transit_time));
         // The root may have passed over an earlier member only because of an outage, so a later one first waits for its batch.
         let delay = if is_first { Duration::ZERO } else { transit_time };
         let (poll_time, end) = (
@@ -121,6 +125,7 @@ impl Collector {
                 first_cycle,
                 is_closed: false,
                 was_first: false,
+                delegation,
             });
         }
         self.attempt.full_poll.is_some()
@@ -161,13 +166,16 @@ impl Collector {
                         (!self.is_heard(*node, cycle) || is_provisional(*node))
                             && is_lacking(*node)
                             && !heard.contains(node)
+                            && !self.is_delegated(&mesh, *node)
                     })
                     .collect()
             };
             let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
             let full_poll = self.attempt.full_poll.as_ref().filter(|_| is_open);
             // A table that arrives after the poll may refuse records, whose devices are then polled again.
-            let get_key = |full_poll: &FullPoll| (full_poll.first_cycle, self.attempt.is_checked);
+            let get_key = |full_poll: &FullPoll| {
+                (full_poll.first_cycle, self.attempt.is_checked, full_poll.delegation.shards.len())
+            };
             let id = Digest::compute("poll", &(round, full_poll.map(get_key)));
             let slot = runtime.publish_request(
                 Topic::Poll(self.region),
@@ -197,26 +205,24 @@ impl Collector {
         }
         let (transit_time, previous) =
             (self.get_transit_time(runtime), runtime.get_latest_proposal().clone());
-        let (nodes, base) =
-            (runtime.environment.mesh.get_zone_nodes(self.region), runtime.find_decided_table(self.region)?);
+        runtime.find_decided_table(self.region)?;
+        if self.awaits_shards(runtime) {
+            return Some(false);
+        }
+        let mesh = &runtime.environment.mesh;
         let (heard, cycle) =
             (self.list_heard_elsewhere(runtime), runtime.environment.get_cycle_position().cycle);
-        let is_awaited = |(node, entry): (&NodeId, &Entry)| {
-            let was_present = entry.record_round >= previous.full_poll_round && !entry.is_faulty;
-            !self.is_heard(*node, cycle)
+        let is_awaited = |node: &NodeId| {
+            !self.is_delegated(mesh, *node)
+                && !self.is_heard(*node, cycle)
                 && !heard.contains(node)
-                && (was_present
-                    || self.pool.find_record(*node).is_some()
-                    || !self.has_replicas
-                    || previous.get_header().is_some_and(|header| header.membership.missing.contains(*node)))
-                && !previous.operator_values.suspended.contains(*node)
+                && self.is_expected(runtime, *node)
                 && runtime.transport.is_reachable(&runtime.environment, *node)
         };
-        let has_awaited = nodes.iter().zip(base.get_entries()).any(is_awaited);
-        let has_provisional = self
-            .pool
-            .list_records()
-            .any(|record| record.is_provisional && !record.proves_fault(&runtime.environment.mesh));
+        let has_awaited = mesh.get_zone_nodes(self.region).iter().any(is_awaited);
+        let has_provisional = self.pool.list_records().any(|record| {
+            record.is_provisional && !record.proves_fault(mesh) && !self.is_delegated(mesh, record.node)
+        });
         let deadline = (poll_time + transit_time * 3).max(self.attempt.last_arrival + transit_time);
         let absent_count = previous.get_header().map_or(0, |header| header.membership.absent.get_count());
         let grace = compute_grace_time(

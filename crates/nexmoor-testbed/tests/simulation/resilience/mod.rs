@@ -21,6 +21,7 @@ mod restarts;
 mod rounds;
 mod routes;
 mod search;
+mod shards;
 mod sites;
 mod slow_radios;
 mod split_votes;

@@ -19,6 +19,15 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_sharded_seeds_keep_every_promise() {
+    for seed in get_seeds(0..6) {
+        if let Err(failure) = check_seed(seed, MeshSize::Sharded) {
+            panic!("{failure}\nreplay: nexmoor search --sharded --seeds {seed}..{} --minimize", seed + 1);
+        }
+    }
+}
+
+#[test]
 fn a_mesh_that_cannot_settle_fails_and_its_schedule_is_minimized() {
     let mut case = Case::generate(276, MeshSize::Small).unwrap();
     let nodes = 0..case.scenario.get_node_count() as u32;

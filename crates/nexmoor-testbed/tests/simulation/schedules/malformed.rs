@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Mutex};
 
-use nexmoor_core::ZoneId;
 use nexmoor_core::crypto::{Digest, encode_value};
 use nexmoor_core::link::MAX_MESSAGE_BYTES;
 use nexmoor_core::table::Table;
@@ -56,8 +55,7 @@ fn a_stored_table_of_another_size_is_fetched_again() {
     inject_fault(&mut simulation, FaultKind::Crash, &[node], 1.0);
     simulation.run_for(0.5);
     let entries = fetched.lock().unwrap().take().unwrap();
-    let table =
-        Table::create_blank(simulation.get_mesh(), ZoneId::ROOT, false).apply_delta(&entries).unwrap();
+    let table = Table::decode_entries(simulation.get_mesh().get_node_count(), &entries).unwrap();
     let [stored, shortened] = [table.get_entries(), &table.get_entries()[1..]]
         .map(|entries| encode_value(&Table::new(entries.into())));
     let mut state = simulation.get_stored_state(node).unwrap().to_vec();

@@ -26,8 +26,11 @@ pub(super) struct Arguments {
     /// Use meshes of 100 to 400 devices instead of 1 to 60
     #[arg(long)]
     large: bool,
+    /// Use meshes of 24 to 120 devices whose regions have several shards
+    #[arg(long, conflicts_with = "large")]
+    sharded: bool,
     /// Search for congestion that outlasts a long fault, on meshes of 30 devices or more and on every medium
-    #[arg(long, conflicts_with_all = ["minimize", "large"])]
+    #[arg(long, conflicts_with_all = ["minimize", "large", "sharded"])]
     metastable: bool,
     /// The largest mesh of --metastable
     #[arg(long, value_name = "COUNT", default_value_t = 1000, requires = "metastable",
@@ -63,13 +66,16 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let (start, Arguments { seeds, threads, minimize, large, metastable, max_nodes }) =
+    let (start, Arguments { seeds, threads, minimize, large, sharded, metastable, max_nodes }) =
         (Instant::now(), arguments);
-    let size = if large { MeshSize::Large } else { MeshSize::Small };
-    let replay_options = match (metastable, large) {
-        (true, _) => format!("--metastable --max-nodes {max_nodes}"),
-        (false, true) => "--minimize --large".into(),
-        (false, false) => "--minimize".into(),
+    let (size, size_option) = match (large, sharded) {
+        (true, _) => (MeshSize::Large, " --large"),
+        (false, true) => (MeshSize::Sharded, " --sharded"),
+        (false, false) => (MeshSize::Small, ""),
+    };
+    let replay_options = match metastable {
+        true => format!("--metastable --max-nodes {max_nodes}"),
+        false => format!("--minimize{size_option}"),
     };
     // The result says whether the seed was checked for safety only.
     let run_seed = |seed| match metastable {

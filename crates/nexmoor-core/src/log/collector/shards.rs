@@ -1,0 +1,148 @@
+//! Leaves a full poll to the collecting sites of a region's shards, and takes their batches.
+
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::Collector;
+use crate::crypto::Digest;
+use crate::log::chunks::{AttestedChunk, compute_record_capacity};
+use crate::log::poll_times::{get_grace_limit, polls_provisional};
+use crate::log::pool::VerifiedRecord;
+use crate::runtime::Runtime;
+use crate::timer::Timer;
+use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::wire::{RequestBody, ShardPoll, Threshold};
+use crate::{Instant, NodeId, ZoneId};
+
+/// The part of a full poll that collecting sites do.
+#[derive(Default)]
+pub(super) struct Delegation {
+    /// The shards whose sites are asked to poll, and those of them that have answered.
+    pub shards: BTreeSet<ZoneId>,
+    answered: BTreeSet<ZoneId>,
+    /// When half of `shards` had answered.
+    median_time: Option<Instant>,
+}
+
+impl Collector {
+    /// Returns the shards of the region that have a collecting site of their own.
+    pub(super) fn list_shards(&self, runtime: &Runtime) -> BTreeSet<ZoneId> {
+        let shards = runtime.environment.mesh.get_region_shards(self.region);
+        shards.iter().copied().filter(|shard| *shard != self.region).collect()
+    }
+
+    fn compute_poll_id(&self, runtime: &Runtime, shard: ZoneId) -> Option<Digest> {
+        let key =
+            (runtime.environment.node, self.attempt.round, shard, self.attempt.full_poll.as_ref()?.end.0);
+        Some(Digest::compute("shard poll", &key))
+    }
+
+    /// Takes the records of a batch that `source` offers.
+    pub fn handle_shard_batch(&mut self, runtime: &mut Runtime, chunk: &Arc<AttestedChunk>, source: NodeId) {
+        let header = chunk.batch.header;
+        for (index, record) in chunk.batch.records.iter().enumerate() {
+            let source = if source == header.leader { record.node } else { source };
+            self.handle_verified_record(
+                runtime,
+                (VerifiedRecord::Attested(chunk.clone(), index), source),
+                false,
+                false,
+            );
+        }
+        let capacity = compute_record_capacity(runtime.environment.mesh.get_zone_nodes(header.shard).len());
+        for pool in [&mut self.pool, &mut self.deferred] {
+            pool.limit_shard(header.shard, capacity * 3 / 4);
+        }
+        let id = self.compute_poll_id(runtime, header.shard).map(Digest::to_prefix);
+        if let Some(full_poll) = self.attempt.full_poll.as_mut().filter(|_| header.poll == id) {
+            full_poll.delegation.answered.insert(header.shard);
+        }
+    }
+
+    /// Drops the records whose collecting sites the latest decision has changed, since no signer could verify their batches.
+    pub(super) fn drop_unverifiable_records(&mut self, runtime: &Runtime) {
+        let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
+        let is_unverifiable = |record: &VerifiedRecord| {
+            let VerifiedRecord::Attested(chunk, _) = record else { return false };
+            chunk.site != *configuration.get_collecting_site(&environment.mesh, chunk.batch.header.shard)
+        };
+        for pool in [&mut self.pool, &mut self.deferred] {
+            pool.take_records(|pooled| is_unverifiable(&pooled.record));
+        }
+    }
+
+    fn build_shard_poll(&self, runtime: &Runtime, shard: ZoneId, cycle: Option<u64>) -> ShardPoll {
+        let (mesh, current_cycle) =
+            (&runtime.environment.mesh, runtime.environment.get_cycle_position().cycle);
+        let is_held = |node: &NodeId| {
+            self.is_heard(*node, current_cycle)
+                && !(polls_provisional(mesh)
+                    && self.pool.find_record(*node).is_some_and(|record| record.is_provisional))
+        };
+        let nodes = mesh.get_zone_nodes(shard).iter().copied();
+        ShardPoll {
+            round: self.attempt.round,
+            shard,
+            cycle,
+            held: nodes.clone().filter(is_held).collect(),
+            optional: nodes.filter(|node| !self.is_expected(runtime, *node)).collect(),
+        }
+    }
+
+    /// Asks the collecting sites that have not answered the open full poll. This leader polls the devices of a site that
+    /// cannot sign or stays silent.
+    pub(super) fn poll_shards(&mut self, runtime: &mut Runtime) -> Option<()> {
+        let full_poll =
+            self.attempt.full_poll.as_ref().filter(|poll| !poll.is_closed && self.attempt.is_checked)?;
+        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+        let Delegation { shards, answered, .. } = &full_poll.delegation;
+        let remaining = full_poll.end - runtime.environment.now;
+        let work_time = remaining + get_grace_limit(&mesh) + self.attempt.transit_time.unwrap_or_default();
+        let mut failed = Vec::new();
+        for &shard in shards.difference(answered) {
+            let (site, id) =
+                (configuration.get_collecting_site(&mesh, shard), self.compute_poll_id(runtime, shard)?);
+            let is_new =
+                runtime.transport.get_slot(Topic::Collect(shard)).is_none_or(|slot| slot.get_id() != id);
+            let body = is_new.then(|| self.build_shard_poll(runtime, shard, full_poll.cycle));
+            runtime.publish_request(
+                Topic::Collect(shard),
+                id,
+                || body.map_or(RequestBody::Probe, RequestBody::PollShard),
+                |item| OutboundRequest {
+                    work_time,
+                    ..OutboundRequest::new(Audience::Any, site.members.clone(), item)
+                },
+            );
+            let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
+            if !Threshold::for_region_value(&mesh, site).is_met(&mesh, &reachable)
+                || runtime.transport.has_tried_all(&runtime.environment, Topic::Collect(shard))
+            {
+                failed.push(shard);
+            }
+        }
+        self.attempt.full_poll.as_mut()?.delegation.shards.retain(|shard| !failed.contains(shard));
+        Some(())
+    }
+
+    /// Returns whether the full poll still waits for a collecting site. Once half of them have answered, the others get as
+    /// long again, and at least the time that a silent device costs them.
+    pub(super) fn awaits_shards(&mut self, runtime: &mut Runtime) -> bool {
+        let (environment, transit_time) =
+            (&mut runtime.environment, self.attempt.transit_time.unwrap_or_default());
+        let Some(full_poll) = &mut self.attempt.full_poll else { return false };
+        let Delegation { shards, answered, median_time } = &mut full_poll.delegation;
+        let awaited_count = shards.difference(answered).count();
+        if 2 * awaited_count <= shards.len() {
+            median_time.get_or_insert(environment.now);
+        }
+        let deadline = match *median_time {
+            Some(time) => {
+                time + (time - full_poll.end).max(get_grace_limit(&environment.mesh) + transit_time / 2)
+            }
+            None => full_poll.end + environment.timing.get_round_timeout() / 2,
+        };
+        awaited_count > 0 && !environment.poll_deadline(Timer::ShardCarry, deadline)
+    }
+}

@@ -1,0 +1,288 @@
+//! A device's part in the collecting site of one shard: signs its batches, and connects [`ShardCollector`] to the transport.
+//!
+//! Invariant: a member signs a shard batch only of records of that shard whose signatures it has verified.
+
+mod collector;
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use self::collector::{Action, Context, Draft, ShardCollector};
+use super::chunks::{AttestedChunk, ChunkStore, count_input_fields, verify_record};
+use super::find_expired_cycle;
+use super::poll_times::{PollTimes, polls_provisional};
+use crate::aggregator::State;
+use crate::manifest::Committee;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::time::Duration;
+use crate::timer::Timer;
+use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::wire::{
+    ChunkSelection, ConfirmationStatus, Dependency, Item, Record, RecordChunk, RequestBody, ShardBatch,
+    ShardHeader, ShardPoll, Signed, Statement, Threshold,
+};
+use crate::{Instant, Mesh, NodeId, ZoneId};
+
+pub(crate) struct ShardMember {
+    shard: ZoneId,
+    site: Committee,
+    /// The time within which a record of the shard nearly always arrives.
+    transit_time: Duration,
+    chunks: ChunkStore,
+    collector: ShardCollector,
+    /// The latest certified batch, and the delivered one against which the next is packed.
+    certified: Option<Arc<AttestedChunk>>,
+    reference: Option<Arc<AttestedChunk>>,
+}
+
+/// Returns the members of the storing sites of `shard`, in the order in which they lead.
+fn list_parents(runtime: &Runtime, shard: ZoneId) -> Vec<NodeId> {
+    let mesh = &runtime.environment.mesh;
+    runtime.get_configuration().get_sites(mesh, mesh.get_shard_region(shard)).list_members()
+}
+
+fn forward_record(
+    runtime: &mut Runtime,
+    recipients: &[NodeId],
+    record: Arc<Signed<Record>>,
+    needs_reply: bool,
+) {
+    // A device that is also a storing member must not take the record as a collecting member again.
+    let is_for_recipient = runtime.find_first_reachable(recipients) == Some(runtime.environment.node);
+    runtime.send_item(Audience::Any, recipients, &Item::Record { record, needs_reply, is_for_recipient });
+}
+
+impl ShardMember {
+    pub fn new(runtime: &mut Runtime, shard: ZoneId, site: Committee) -> Self {
+        let Runtime { environment, transport, .. } = runtime;
+        let transit_time =
+            transport.estimate_transit_time(environment, environment.mesh.get_zone_nodes(shard));
+        let (chunks, certified, reference) = Default::default();
+        Self {
+            shard,
+            site,
+            transit_time,
+            chunks,
+            collector: ShardCollector::new(shard),
+            certified,
+            reference,
+        }
+    }
+
+    pub fn get_site(&self) -> &Committee {
+        &self.site
+    }
+
+    /// Calls `operation` with the collector and its context.
+    fn run_collector<T>(
+        &mut self,
+        runtime: &Runtime,
+        operation: impl FnOnce(&mut ShardCollector, &Context<'_>) -> T,
+    ) -> T {
+        let Runtime { environment, transport, .. } = runtime;
+        let (mesh, position, now) = (&environment.mesh, environment.get_cycle_position(), environment.now);
+        let context = Context {
+            now,
+            node: environment.node,
+            nodes: mesh.get_zone_nodes(self.shard),
+            field_count: count_input_fields(mesh),
+            window_start: position
+                .is_in_window
+                .then(|| Instant(now.0.saturating_sub(position.elapsed.as_micros() as u64))),
+            has_replicas: mesh.get_policy().input_replicas > 0,
+            polls_provisional: polls_provisional(mesh),
+            quiet_time: self.transit_time / 4,
+            receipt_interval: environment.timing.get_timeout(0) / 2,
+            is_reachable: &|node| transport.is_reachable(environment, node),
+        };
+        operation(&mut self.collector, &context)
+    }
+
+    fn can_certify(&self, runtime: &Runtime) -> bool {
+        let mesh = &runtime.environment.mesh;
+        let reachable = runtime.transport.list_reachable(&runtime.environment, &self.site.members);
+        Threshold::for_region_value(mesh, &self.site).is_met(mesh, &reachable)
+    }
+
+    /// Takes a record from `source`. A later member passes a device's own record on to the first, unless it leads a poll.
+    pub fn handle_record(
+        &mut self,
+        runtime: &mut Runtime,
+        (signed, source): (&Arc<Signed<Record>>, NodeId),
+        needs_reply: bool,
+    ) {
+        let (environment, node) = (&runtime.environment, signed.content.node);
+        if self.collector.find_record(node) != Some(&signed.content)
+            && !verify_record(environment, self.shard, signed)
+        {
+            return;
+        }
+        let first =
+            runtime.find_first_reachable(&self.site.members).filter(|first| *first != environment.node);
+        if let Some(first) = first.filter(|_| source == node && self.collector.get_open_poll().is_none()) {
+            forward_record(runtime, &[first], signed.clone(), needs_reply);
+        } else if !self.can_certify(runtime)
+            || !self.run_collector(runtime, |collector, context| {
+                collector.handle_record(context, signed, needs_reply)
+            })
+        {
+            forward_record(runtime, &list_parents(runtime, self.shard), signed.clone(), needs_reply);
+        }
+    }
+
+    pub fn handle_records(&mut self, runtime: &Runtime, leader: NodeId, chunk: &Arc<RecordChunk>) -> Verdict {
+        match self.site.contains(leader) {
+            true => self.chunks.insert_signed(&runtime.environment, (self.shard, leader), chunk),
+            false => Verdict::Done,
+        }
+    }
+
+    /// Starts a storing member's poll. An open one of an earlier member stays, since a later one may be corrupt.
+    pub fn handle_poll(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        request: &ShardPoll,
+    ) -> Verdict {
+        let parents =
+            runtime.transport.list_reachable(&runtime.environment, &list_parents(runtime, self.shard));
+        let find_rank = |member| parents.iter().position(|other| *other == member).unwrap_or(usize::MAX);
+        if !list_parents(runtime, self.shard).contains(&header.author) {
+            return Verdict::Deferred;
+        }
+        let is_refused = !self.can_certify(runtime)
+            || self
+                .collector
+                .get_open_poll()
+                .is_some_and(|poll| find_rank(poll.author) < find_rank(header.author));
+        if !is_refused {
+            let times = PollTimes::new(&runtime.environment, request.cycle, self.transit_time);
+            self.run_collector(runtime, |collector, context| {
+                collector.handle_poll(context, (header.statement, header.author), request, times)
+            });
+        }
+        let status = if is_refused { ConfirmationStatus::Unable } else { ConfirmationStatus::Working };
+        runtime.send_confirmation(header.author, header.statement, status);
+        Verdict::Done
+    }
+
+    /// Votes for the batch of the records in `selection`.
+    pub fn handle_sign_batch(
+        &self,
+        runtime: &mut Runtime,
+        request: &RequestHeader,
+        header: ShardHeader,
+        selection: &ChunkSelection,
+    ) -> Verdict {
+        let mesh = &runtime.environment.mesh;
+        let records = match self.chunks.select_records(mesh, self.shard, selection) {
+            _ if !self.site.contains(request.author) || header.leader != request.author => {
+                return Verdict::Done;
+            }
+            Ok(records) => records.into_iter().cloned().collect(),
+            Err(lacking) => return Verdict::Lacking(lacking),
+        };
+        if (ShardBatch { header, records }).get_digest(mesh) == request.statement {
+            runtime.send_vote(request.author, request.statement);
+        }
+        Verdict::Done
+    }
+
+    pub fn find_item(&self, mesh: &Mesh, dependency: Dependency) -> Option<Item> {
+        let Dependency::Records(id) = dependency else { return None };
+        let mut chunks = self.collector.get_draft().into_iter().flat_map(|draft| &draft.chunks);
+        let signed = chunks.find(|(other, _)| *other == id).map(|(_, chunk)| chunk.build_reply(mesh, None));
+        signed
+            .or_else(|| Some(self.reference.as_ref().filter(|chunk| chunk.get_id() == id)?.build_reply(mesh)))
+    }
+
+    /// Reminds the devices that the open poll has not heard.
+    fn poll_devices(&self, runtime: &mut Runtime) -> Option<()> {
+        let poll = self.collector.get_open_poll()?;
+        runtime.environment.poll_deadline(Timer::FullPollStart, poll.start).then_some(())?;
+        let slot = runtime.publish_request(
+            Topic::Poll(self.shard),
+            poll.id,
+            || RequestBody::Poll { round: poll.round },
+            |item| OutboundRequest::new(Audience::Each, poll.unheard.iter().copied().collect(), item),
+        );
+        let heard = slot.get_pending_recipients().iter().copied().filter(|node| !poll.unheard.contains(node));
+        Vec::from_iter(heard).into_iter().for_each(|node| slot.remove_recipient(node));
+        Some(())
+    }
+
+    /// Has the draft certified. If the site cannot sign, the storing site gets the records with their signatures.
+    fn certify_draft(&mut self, runtime: &mut Runtime, threshold: Threshold) {
+        let State::Certifying(Draft { batch, selection, .. }) = self.collector.get_state() else { return };
+        let (topic, mesh) = (Topic::SignBatch(self.shard), runtime.environment.mesh.clone());
+        let build_body =
+            || RequestBody::SignShardBatch { header: batch.header, selection: selection.clone() };
+        if let Some(batch) = runtime.poll_certificate(topic, threshold, batch, build_body) {
+            self.certified = Some(Arc::new(AttestedChunk::new(
+                &mesh,
+                (batch, self.site.clone()),
+                self.reference.as_deref(),
+            )));
+            self.collector.handle_certificate();
+        } else if !self.can_certify(runtime)
+            || runtime.transport.get_slot(topic).is_some_and(|slot| slot.is_stuck())
+        {
+            self.yield_records(runtime);
+        }
+    }
+
+    /// Sends the certified draft until a storing member confirms it, or its cycle has ended.
+    fn deliver_draft(&mut self, runtime: &mut Runtime) {
+        let (State::Delivering(draft), Some(chunk)) = (self.collector.get_state(), &self.certified) else {
+            return;
+        };
+        if find_expired_cycle(&runtime.environment, draft.close_time).is_some() {
+            return drop(self.collector.take_records());
+        }
+        let parents = list_parents(runtime, self.shard);
+        let slot = runtime.transport.publish_topic(Topic::Offer(self.shard), chunk.digest, || {
+            OutboundRequest::new(
+                Audience::Any,
+                parents,
+                Item::ShardBatch { batch: chunk.packed.clone(), is_offer: true },
+            )
+        });
+        if slot.is_finished() {
+            let is_larger = |held: &Arc<AttestedChunk>| chunk.batch.records.len() > held.batch.records.len();
+            if chunk.is_reference(&runtime.environment.mesh) || self.reference.as_ref().is_none_or(is_larger)
+            {
+                self.reference = Some(chunk.clone());
+            }
+            self.collector.handle_confirmation();
+            runtime.environment.request_pass();
+        }
+    }
+
+    /// Sends all records to the storing site with their signatures.
+    pub fn yield_records(&mut self, runtime: &mut Runtime) {
+        for (record, needs_reply) in self.collector.take_records() {
+            forward_record(runtime, &list_parents(runtime, self.shard), record, needs_reply);
+        }
+    }
+
+    /// Does the work that is due.
+    pub fn advance_member(&mut self, runtime: &mut Runtime) {
+        let threshold = Threshold::for_region_value(&runtime.environment.mesh, &self.site);
+        for action in self.run_collector(runtime, ShardCollector::poll_actions) {
+            match action {
+                Action::SendChunk(chunk) => {
+                    self.handle_records(runtime, runtime.environment.node, &chunk);
+                    runtime.send_to_signers(&threshold, &Item::Records(None, chunk));
+                }
+                Action::SendReceipts(recipients, body) => {
+                    let reply = runtime.sign_request(Default::default(), body);
+                    runtime.send_item(Audience::Each, &recipients, &reply);
+                }
+                Action::ArmTimer(timer, time) => _ = runtime.environment.poll_deadline(timer, time),
+            }
+        }
+        self.poll_devices(runtime);
+        self.certify_draft(runtime, threshold);
+        self.deliver_draft(runtime);
+    }
+}

@@ -1,0 +1,271 @@
+//! The batch in which a collecting site passes its shard's records on, in about 3 bytes each instead of 100.
+
+use alloc::vec::Vec;
+use core::mem::take;
+
+use serde::{Deserialize, Serialize};
+
+use super::packed_rows::{pack_rows, unpack_rows};
+use crate::crypto::encode_value;
+use crate::table::{decode_boot, decode_real, encode_boot, encode_real};
+use crate::wire::{ChunkId, Input, NodeSet, Reading, Record, Signatures, Statement};
+use crate::{NodeId, Round, ZoneId};
+
+/// The columns that precede those of the values, of which there are two for each.
+const FIXED_COLUMN_COUNT: usize = 8;
+/// A record that lists more boots keeps its signature, so that a batch has a bounded size.
+const MAX_BOOT_COUNT: usize = 8;
+
+/// A storing site's request that a collecting site poll its devices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardPoll {
+    /// The round that takes the records.
+    pub round: Round,
+    /// The shard.
+    pub shard: ZoneId,
+    /// The cycle with whose input window the poll ends.
+    pub cycle: Option<u64>,
+    /// The devices whose records the storing site holds, which are not polled.
+    pub held: NodeSet,
+    /// The devices that are polled and not waited for, such as the absent and the excluded ones.
+    pub optional: NodeSet,
+}
+
+/// What a collecting leader states about its batch. The signers do not check it, since it affects only when rounds run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardHeader {
+    /// The shard.
+    pub shard: ZoneId,
+    /// The leader.
+    pub leader: NodeId,
+    /// The prefix of the id of the [`ShardPoll`] that the batch ends.
+    pub poll: Option<[u8; 4]>,
+}
+
+/// Each signer has verified that these devices of its shard have signed these records. That holds in every round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardBatch {
+    /// The header.
+    pub header: ShardHeader,
+    /// At most one record of each device, ascending by device.
+    pub records: Vec<Record>,
+}
+
+impl Statement for ShardBatch {
+    const DOMAIN: &'static str = "shard batch";
+}
+
+/// The form in which a certified [`ShardBatch`] travels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PackedShardBatch {
+    /// [`ShardBatch::header`].
+    pub header: ShardHeader,
+    /// The earlier batch of the shard against whose records these are packed.
+    pub reference: Option<ChunkId>,
+    /// [`ShardBatch::pack_records`].
+    pub records: Vec<u8>,
+    /// The signatures on the digest of the [`ShardBatch`].
+    pub signatures: Signatures,
+}
+
+/// Replaces each boot in `record` by its difference from `boot`, and the checksum by its difference from the right one.
+/// Applying it twice restores the record.
+fn mask_record(record: &mut Record, boot: u64) {
+    let ids = record.input.iter_mut().map(|input| &mut input.id).chain(&mut record.ancestry.boots);
+    for version in ids.chain([&mut record.record_version]) {
+        version.boot = decode_boot(encode_boot(version.boot) ^ boot);
+    }
+    if let Some(Reading { values, checksum, .. }) = record.input.as_mut().map(|input| &mut input.reading) {
+        let expected = Reading::new(values.clone(), 0).checksum;
+        *checksum = core::array::from_fn(|index| checksum[index] ^ expected[index]);
+    }
+}
+
+/// Returns the row of `record`, and a template of its other fields, which most records share. Column 0 is left for the
+/// number of that template.
+fn split_record(record: &Record, field_count: usize) -> (Vec<u64>, Record) {
+    let (mut template, boot) =
+        (Record { node: NodeId(0), ..record.clone() }, encode_boot(record.record_version.boot));
+    mask_record(&mut template, boot);
+    let mut row = Vec::from([
+        0,
+        boot,
+        take(&mut template.record_version.sequence).into(),
+        take(&mut template.accused).into(),
+    ]);
+    if let Some(Input { id, reading }) = &mut template.input {
+        let (id, checksum) = (take(id), u32::from_le_bytes(take(&mut reading.checksum)));
+        row.extend([
+            encode_boot(id.boot),
+            id.sequence.into(),
+            take(&mut reading.submitted_s),
+            checksum.into(),
+        ]);
+        row.extend(reading.values.iter_mut().flat_map(take).flat_map(encode_real));
+    }
+    row.resize(FIXED_COLUMN_COUNT + 2 * field_count, 0);
+    (row, template)
+}
+
+fn join_record(node: NodeId, row: &[u64], template: &Record) -> Option<Record> {
+    let (&[_, boot, sequence, accused, input_boot, input_sequence, submitted_s, checksum], values) =
+        row.split_first_chunk()?;
+    let mut record = Record { node, accused: accused as u16, ..template.clone() };
+    record.record_version.sequence = sequence as u32;
+    if let Some(Input { id, reading }) = &mut record.input {
+        (id.boot, id.sequence) = (decode_boot(input_boot), input_sequence as u32);
+        (reading.submitted_s, reading.checksum) = (submitted_s, (checksum as u32).to_le_bytes());
+        reading
+            .values
+            .iter_mut()
+            .for_each(|held| *held = values.as_chunks().0.iter().copied().map(decode_real).collect());
+    }
+    mask_record(&mut record, boot);
+    Some(record)
+}
+
+/// Returns for each of `nodes` the row and the template of its record in `reference`, or else of an empty record.
+fn split_references(
+    nodes: impl Iterator<Item = NodeId>,
+    reference: &[Record],
+    field_count: usize,
+) -> (Vec<Vec<u64>>, Vec<Record>) {
+    let split = |node| match reference.binary_search_by_key(&node, |record| record.node) {
+        Ok(index) => split_record(&reference[index], field_count),
+        Err(_) => split_record(&Record::default(), field_count),
+    };
+    nodes.map(split).unzip()
+}
+
+impl ShardBatch {
+    /// Returns whether a batch of a workflow with `field_count` input fields can hold `record`.
+    pub fn can_hold_record(record: &Record, field_count: usize) -> bool {
+        let values = record.input.as_ref().and_then(|input| input.reading.values.as_ref());
+        values.is_none_or(|values| values.len() == field_count)
+            && record.ancestry.boots.len() <= MAX_BOOT_COUNT
+    }
+
+    /// Encodes the records as their differences from those in `reference`. `nodes` are the devices of the shard.
+    pub fn pack_records(&self, nodes: &[NodeId], field_count: usize, reference: &[Record]) -> Vec<u8> {
+        let (references, reference_templates) =
+            split_references(self.records.iter().map(|record| record.node), reference, field_count);
+        let (mut rows, mut templates) = (Vec::new(), Vec::new());
+        for (record, reference_template) in self.records.iter().zip(&reference_templates) {
+            // Template 0 is that of the device's reference.
+            let (mut row, template) = split_record(record, field_count);
+            let known = [reference_template].into_iter().chain(&templates);
+            row[0] = known.take_while(|other| encode_value(other) != encode_value(&template)).count() as u64;
+            templates.extend((row[0] > templates.len() as u64).then_some(template));
+            rows.push(row);
+        }
+        let has_record =
+            |node: &NodeId| self.records.binary_search_by_key(node, |record| record.node).is_ok();
+        let presence = Vec::from_iter(nodes.iter().map(|node| Vec::from([u64::from(has_record(node))])));
+        let mut bytes = encode_value(&templates);
+        pack_rows(&presence, &alloc::vec![Vec::from([1]); nodes.len()], &mut bytes);
+        pack_rows(&rows, &references, &mut bytes);
+        bytes
+    }
+}
+
+impl PackedShardBatch {
+    /// Reverses [`ShardBatch::pack_records`]. The caller must verify the signatures on the result.
+    pub fn unpack_batch(
+        &self,
+        nodes: &[NodeId],
+        field_count: usize,
+        reference: &[Record],
+    ) -> Option<ShardBatch> {
+        let (templates, mut bytes) = postcard::take_from_bytes::<Vec<Record>>(&self.records).ok()?;
+        templates.iter().all(|template| template.ancestry.boots.len() <= MAX_BOOT_COUNT).then_some(())?;
+        let presence = unpack_rows(alloc::vec![Vec::from([1]); nodes.len()], &mut bytes)?;
+        let mut present =
+            Vec::from_iter(nodes.iter().zip(presence).filter(|(_, row)| row[0] == 1).map(|(node, _)| *node));
+        present.sort_unstable();
+        let (references, reference_templates) =
+            split_references(present.iter().copied(), reference, field_count);
+        let rows = unpack_rows(references, &mut bytes)?;
+        let records =
+            present.into_iter().zip(rows).zip(&reference_templates).map(|((node, row), reference)| {
+                join_record(
+                    node,
+                    &row,
+                    [reference].into_iter().chain(&templates).nth(usize::try_from(row[0]).ok()?)?,
+                )
+            });
+        Some(ShardBatch { header: self.header, records: records.collect::<Option<_>>()? })
+            .filter(|_| bytes.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::Digest;
+    use crate::wire::{Boot, RecordVersion};
+
+    const NODE_COUNT: u32 = 62;
+
+    fn draw_integer(cycle: u32, index: u32) -> u64 {
+        Digest::compute("test", &(cycle, index)).to_short()
+    }
+
+    /// Returns a record of each device, whose first value has 5 decimals and changes by up to 0.01 in each cycle.
+    fn create_records(cycle: u32) -> Vec<Record> {
+        let create_record = |index: u32| {
+            let id =
+                RecordVersion { boot: Boot(Digest::compute("boot", &index).to_prefix()), sequence: cycle };
+            let moisture = (20_000 + index as u64 * 300 + draw_integer(cycle, index) % 1000) as f64 / 1e5;
+            let values = Vec::from([moisture, 2.0, f64::from(index * 17) / 1e3, f64::from(index * 71) / 1e3]);
+            let submitted_s = 1_800_000_000 + u64::from(cycle) * 300 + draw_integer(cycle, index) % 20;
+            let input = Some(Input { id, reading: Reading::new(Some(values), submitted_s) });
+            Record {
+                node: NodeId(index * 3),
+                record_version: id,
+                input,
+                is_input_current: true,
+                ..Record::default()
+            }
+        };
+        (0..NODE_COUNT).map(create_record).collect()
+    }
+
+    /// Asserts that `records` survive, and returns their length in bytes.
+    fn measure_round_trip(records: Vec<Record>, reference: &[Record]) -> usize {
+        let nodes = Vec::from_iter((0..NODE_COUNT).rev().map(|index| NodeId(index * 3)));
+        let header = ShardHeader { shard: ZoneId(4), leader: NodeId(0), poll: None };
+        let batch = ShardBatch { header, records };
+        let records = batch.pack_records(&nodes, 4, reference);
+        let packed = PackedShardBatch { header, reference: None, records, signatures: Signatures::default() };
+        let unpacked = packed.unpack_batch(&nodes, 4, reference).unwrap();
+        assert_eq!(encode_value(&unpacked), encode_value(&batch));
+        packed.records.len()
+    }
+
+    #[test]
+    fn a_new_reading_takes_under_three_bytes_against_the_previous_batch() {
+        let lengths =
+            [&create_records(1)[..], &[]].map(|reference| measure_round_trip(create_records(2), reference));
+        assert!(lengths[0] < 3 * 62 && lengths[1] < 14 * 62, "{lengths:?}");
+    }
+
+    #[test]
+    fn every_kind_of_record_keeps_its_bits() {
+        let mut records = create_records(2);
+        let get_reading =
+            |record: &mut Record| record.input.as_mut().map(|input| input.reading.clone()).unwrap();
+        let garbled = Reading {
+            values: Some([f64::NAN, -0.0, 1e300, 0.1 + 0.2].into()),
+            ..get_reading(&mut records[0])
+        };
+        records[0].input.as_mut().unwrap().reading = garbled;
+        records[1].input.as_mut().unwrap().reading = Reading::new(None, 0);
+        records[2].input.as_mut().unwrap().id = RecordVersion { boot: Boot([255; 6]), sequence: u32::MAX };
+        (records[3].input, records[3].known_answer) = (None, Some(f32::NAN));
+        (records[4].accused, records[4].polled_round, records[4].polled_s) = (5, Some(Round(9)), 77);
+        records[5].ancestry.boots = Vec::from([records[6].record_version, records[5].record_version]);
+        records.truncate(40);
+        measure_round_trip(records, &create_records(1)[20..]);
+        measure_round_trip(Vec::new(), &[]);
+    }
+}

@@ -1,0 +1,161 @@
+//! Regions of several shards, whose collecting sites fail, are late or lie.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::wire::{Item, PackedShardBatch, Reading, ShardBatch, ShardHeader};
+use nexmoor_core::{NodeId, ZoneId};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{PERIOD_S, WINDOW_S, assert_total, create_regions, has_binding_answers, start_settled_mesh};
+use crate::schedules::injector::certify_statement;
+use crate::schedules::{
+    SETTLE_S, drop_items, edit_items, get_total, inject_fault, observe_items, run_fresh_round,
+};
+
+const NODE_COUNT: u32 = 96;
+
+/// Returns two regions of four shards, in which every device reads 2 in the second cycle.
+fn create_shards() -> Scenario {
+    let mut scenario = create_regions().add_readings(1, |_| vec![2.0]);
+    scenario.deployment.workflow.policy.shard_size = 14;
+    scenario
+}
+
+/// Returns the shard whose collecting members hold the fewest other seats, and those members.
+fn select_shard(simulation: &Simulation) -> (ZoneId, Vec<NodeId>) {
+    let configuration = simulation.get_mesh().get_first_configuration();
+    let count_seats =
+        |node: &NodeId| configuration.list_committees().filter(|other| other.contains(*node)).count();
+    let sites = configuration.collecting_sites.iter().map(|(shard, site)| (*shard, site.members.clone()));
+    sites.min_by_key(|(_, members)| members.iter().map(count_seats).sum::<usize>()).unwrap()
+}
+
+/// Runs until `nodes` have the binding answers of the second cycle, and returns their total.
+fn run_binding_round(simulation: &mut Simulation, nodes: &[NodeId]) -> Option<f64> {
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    assert!(
+        simulation.wait_until(SETTLE_S, |mesh| nodes.iter().all(|node| has_binding_answers(mesh, *node)))
+    );
+    get_total(simulation, nodes[0])
+}
+
+#[test]
+fn a_scheduled_round_takes_one_packed_batch_of_each_shard() {
+    let mut simulation = start_settled_mesh(&create_shards());
+    let counts = Arc::new([0, 0].map(AtomicUsize::new));
+    let observed = counts.clone();
+    observe_items(&mut simulation, move |item| match item {
+        Item::Records(Some(_), _) => _ = observed[0].fetch_add(1, Ordering::Relaxed),
+        Item::ShardBatch { batch, .. } => _ = observed[1].fetch_max(batch.records.len(), Ordering::Relaxed),
+        _ => {}
+    });
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    assert_eq!(run_binding_round(&mut simulation, &nodes), Some(192.0));
+    let [signed_chunk_count, batch_bytes] = [0, 1].map(|index| counts[index].load(Ordering::Relaxed));
+    assert!(
+        signed_chunk_count == 0 && (1..100).contains(&batch_bytes),
+        "{signed_chunk_count}, {batch_bytes}"
+    );
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 192.0);
+}
+
+#[test]
+fn a_full_poll_without_replicas_hears_every_shard() {
+    let mut scenario = create_shards();
+    scenario.deployment.workflow.policy.input_replicas = 0;
+    let mut simulation = start_settled_mesh(&scenario);
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    assert_eq!(run_binding_round(&mut simulation, &nodes), Some(192.0));
+    simulation.submit_input(NodeId(7), &[5.0]).unwrap();
+    assert_total(&mut simulation, 0..NODE_COUNT, 195.0);
+}
+
+#[test]
+fn the_readings_of_a_shard_count_after_the_death_of_its_collecting_members() {
+    for victim_count in [1, 5] {
+        let mut simulation = start_settled_mesh(&create_shards());
+        let victims = &select_shard(&simulation).1[..victim_count];
+        simulation.run_until(PERIOD_S - 1.0);
+        inject_fault(&mut simulation, FaultKind::Crash, victims, 3.0 * PERIOD_S);
+        let others = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !victims.contains(node)));
+        run_binding_round(&mut simulation, &others);
+        assert_total(&mut simulation, others.iter().map(|node| node.0), 192.0 - victim_count as f64);
+    }
+}
+
+#[test]
+fn a_shard_without_a_batch_is_carried_and_its_devices_turn_to_the_storing_site() {
+    let mut simulation = start_settled_mesh(&create_shards());
+    let (shard, _) = select_shard(&simulation);
+    drop_items(
+        &mut simulation,
+        move |item| matches!(item, Item::ShardBatch { batch, .. } if batch.header.shard == shard),
+    );
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    run_binding_round(&mut simulation, &nodes);
+    assert_total(&mut simulation, 0..NODE_COUNT, 192.0);
+}
+
+#[test]
+fn a_restarted_storing_site_fetches_the_reference_of_a_batch() {
+    let mut simulation = start_settled_mesh(&create_shards());
+    let members = simulation.get_mesh().get_first_configuration().regions[0].0[0].members.clone();
+    simulation.run_until(PERIOD_S - 2.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &members, 0.5);
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    run_binding_round(&mut simulation, &nodes);
+    assert_total(&mut simulation, 0..NODE_COUNT, 192.0);
+}
+
+/// The forged batch has a later record of one device, with a reading of 50. The last case shows that only its signers are at fault.
+#[test]
+fn only_three_members_of_its_own_collecting_site_can_forge_a_record_of_a_shard() {
+    for (signer_count, is_own_site, expected) in [(2, true, 96.0), (5, false, 96.0), (5, true, 145.0)] {
+        let mut simulation = start_settled_mesh(&create_shards());
+        let (mesh, (shard, members)) = (simulation.get_mesh().clone(), select_shard(&simulation));
+        let (nodes, sites) = (mesh.get_zone_nodes(shard), &mesh.get_first_configuration().collecting_sites);
+        let victim = *nodes.iter().find(|node| !members.contains(node)).unwrap();
+        let observed = Arc::new(Mutex::new(None));
+        let latest = observed.clone();
+        drop_items(&mut simulation, move |item| match item {
+            Item::Record { record, .. } if record.content.node == victim => {
+                latest.lock().unwrap().replace(record.content.clone());
+                true
+            }
+            _ => false,
+        });
+        simulation.submit_input(victim, &[1.0]).unwrap();
+        simulation.run_for(1.0);
+        let mut record = observed.lock().unwrap().clone().unwrap();
+        record
+            .input
+            .iter_mut()
+            .for_each(|input| input.reading = Reading::new(Some(vec![50.0]), input.reading.submitted_s));
+        let header = ShardHeader { shard, leader: members[0], poll: None };
+        let batch = ShardBatch { header, records: vec![record] };
+        let signers = &sites.iter().find(|(other, _)| (**other == shard) == is_own_site).unwrap().1.members;
+        let signatures =
+            certify_statement(&simulation, batch.clone(), &signers[..signer_count]).signatures.clone();
+        let forged = Arc::new(PackedShardBatch {
+            header,
+            reference: None,
+            records: batch.pack_records(nodes, 1, &[]),
+            signatures,
+        });
+        edit_items(&mut simulation, move |item| {
+            if let Item::ShardBatch { batch, .. } = item
+                && batch.header.shard == shard
+            {
+                *batch = forged.clone();
+            }
+            !matches!(item, Item::Record { record, .. } if record.content.node == victim)
+        });
+        simulation.submit_input(members[0], &[1.0]).unwrap();
+        simulation.run_for(SETTLE_S);
+        let observer = mesh.get_nodes().find(|node| !nodes.contains(node)).unwrap();
+        assert_eq!(get_total(&simulation, observer), Some(expected), "{signer_count} signers");
+    }
+}
