@@ -326,6 +326,10 @@ impl Driver {
         while let Some(frame) = self.hooks.poll_frame(now) {
             self.forward_frame(now, &frame);
         }
+        // A pass can take long, so the frames that are ready leave first.
+        while let Some((neighbor, bytes)) = self.agent.poll_frame(now) {
+            self.filter_frame(now, Frame { direction: Direction::Outbound, neighbor, bytes });
+        }
         self.handle_due_timeout(now);
         self.store_received_manifest();
         loop {

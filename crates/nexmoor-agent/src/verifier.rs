@@ -2,24 +2,34 @@
 //!
 //! The result always equals that of the wrapped verifier. See `journal/decisions/footprint.md` for the hit rates.
 
+use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 
-use nexmoor_core::crypto::{Digest, PublicKey, Signature, SoftwareVerifier, Verifier};
+use nexmoor_core::crypto::{
+    AggregateSignature, AggregationKey, Digest, PublicKey, Signature, SoftwareVerifier, Verifier,
+};
 
 /// The size of an agent's cache.
 pub const SIGNATURE_CACHE_ENTRY_COUNT: usize = 256;
 
-/// A direct-mapped cache of valid signatures in front of another verifier.
+/// A cache of results in front of another verifier.
 pub struct CachingVerifier<V = SoftwareVerifier> {
     verifier: V,
-    /// Each entry is the hash of a key, a digest and a valid signature. There is at least one.
+    /// Direct-mapped. Each entry is the hash of a key, a digest and a valid signature. There is at least one.
     entries: Box<[Mutex<Option<Digest>>]>,
+    /// The results for the latest aggregates, in two generations. A check costs about 30 Ed25519 checks, so neither a
+    /// collision nor a burst of records may evict one.
+    aggregates: Mutex<[BTreeMap<Digest, bool>; 2]>,
 }
 
 impl<V> CachingVerifier<V> {
-    /// Returns a cache of `entry_count` entries, of 28 bytes each.
+    /// Returns a cache of `entry_count` entries, of 28 bytes each, that also keeps at least half as many aggregates.
     pub fn new(verifier: V, entry_count: usize) -> Self {
-        Self { verifier, entries: (0..entry_count.max(1)).map(|_| Mutex::default()).collect() }
+        Self {
+            verifier,
+            entries: (0..entry_count.max(1)).map(|_| Mutex::default()).collect(),
+            aggregates: Mutex::default(),
+        }
     }
 }
 
@@ -34,6 +44,24 @@ impl<V: Verifier> Verifier for CachingVerifier<V> {
         let is_valid = self.verifier.verify_signature(key, digest, signature);
         if is_valid {
             *lock_entry() = Some(hash);
+        }
+        is_valid
+    }
+
+    fn verify_aggregate(
+        &self,
+        keys: &[AggregationKey],
+        digest: Digest,
+        signature: &AggregateSignature,
+    ) -> bool {
+        let hash = Digest::compute("aggregate signature", &(keys, digest, signature));
+        let lock_results = || self.aggregates.lock().unwrap_or_else(PoisonError::into_inner);
+        let cached = lock_results().iter().find_map(|results| results.get(&hash).copied());
+        let is_valid = cached.unwrap_or_else(|| self.verifier.verify_aggregate(keys, digest, signature));
+        let [current, previous] = &mut *lock_results();
+        current.insert(hash, is_valid);
+        if current.len() > self.entries.len() / 2 {
+            *previous = std::mem::take(current);
         }
         is_valid
     }

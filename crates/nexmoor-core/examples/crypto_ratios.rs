@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use nexmoor_core::crypto::{Digest, SigningKey, SoftwareVerifier, Verifier, sign_digest};
+use nexmoor_core::crypto::{AggregationSecret, Digest, SigningKey, SoftwareVerifier, Verifier, sign_digest};
 use snow::params::{CipherChoice, DHChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 
@@ -14,10 +14,10 @@ const MESSAGE_BYTES: usize = 200;
 fn measure_time<T>(mut operation: impl FnMut() -> T) -> f64 {
     let measure_batch = |_| {
         let start = Instant::now();
-        (0..100).for_each(|_| drop(black_box(operation())));
-        start.elapsed().as_secs_f64() / 100.0
+        (0..10).for_each(|_| drop(black_box(operation())));
+        start.elapsed().as_secs_f64() / 10.0
     };
-    (0..200).map(measure_batch).fold(f64::INFINITY, f64::min)
+    (0..1000).map(measure_batch).fold(f64::INFINITY, f64::min)
 }
 
 fn main() {
@@ -30,9 +30,19 @@ fn main() {
     let verification_s = measure_time(|| SoftwareVerifier.verify_signature(&public_key, digest, &signature));
     let [short_frame_s, long_frame_s] =
         [&[0; 20][..], &[0; 1020]].map(|frame| measure_time(|| cipher.encrypt(1, &[], frame, &mut output)));
+    let secret = AggregationSecret::derive(&[5; 32], &public_key);
+    let (bls_keys, share) = ([secret.to_public_key(); 11], secret.sign_digest(digest));
+    let sum = (1..11).fold(share, |sum, _| sum.add_signature(&share).expect("both are points"));
+    let [single_s, eleven_s] = [(&bls_keys[..1], share), (&bls_keys[..], sum)]
+        .map(|(keys, sum)| measure_time(|| assert!(SoftwareVerifier.verify_aggregate(keys, digest, &sum))));
+    let decompression_s = (eleven_s - single_s) / 10.0;
     for (name, time_s) in [
         ("Ed25519 verification", verification_s),
         ("Ed25519 signature", measure_time(|| sign_digest(&key, black_box(digest)))),
+        ("BLS verification", single_s - decompression_s),
+        ("BLS key decompression", decompression_s),
+        ("BLS signature", measure_time(|| secret.sign_digest(black_box(digest)))),
+        ("BLS addition", measure_time(|| sum.add_signature(black_box(&share)))),
         ("X25519 key agreement", measure_time(|| exchange.dh(black_box(&public_key), &mut output))),
         ("X25519 public key", measure_time(|| exchange.set(black_box(&[4; 32])))),
         ("ChaCha20-Poly1305 frame", short_frame_s),

@@ -2,6 +2,8 @@
 //!
 //! Every hash starts with a domain string, so a signature on one kind of value is valid for no other.
 
+mod aggregation;
+
 use alloc::vec::Vec;
 use core::fmt;
 
@@ -10,6 +12,7 @@ use ed25519_dalek::{Signer, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::aggregation::{AggregateSignature, AggregationKey, AggregationSecret};
 use crate::metering::{Work, record_work};
 
 const ENCODING_INVARIANT: &str = "encoding to memory fails only for sequences of unknown length";
@@ -133,9 +136,19 @@ impl DeviceKeys {
 pub trait Verifier: Send + Sync {
     /// Returns whether `signature` is the signature of `key` on `digest`.
     fn verify_signature(&self, key: &PublicKey, digest: Digest, signature: &Signature) -> bool;
+
+    /// Returns whether `signature` is the sum of the BLS signatures of all `keys` on `digest`.
+    fn verify_aggregate(
+        &self,
+        keys: &[AggregationKey],
+        digest: Digest,
+        signature: &AggregateSignature,
+    ) -> bool {
+        signature.verify(keys, digest)
+    }
 }
 
-/// Strict Ed25519 verification in software.
+/// Verification in software, strict for Ed25519.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SoftwareVerifier;
 

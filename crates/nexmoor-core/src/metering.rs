@@ -8,6 +8,10 @@
 pub enum Work {
     Ed25519Verification,
     Ed25519Signature,
+    BlsVerification,
+    BlsSignature,
+    BlsAddition,
+    BlsKeyDecompression,
     X25519Agreement,
     X25519PublicKey,
     HashedByte,
@@ -16,9 +20,13 @@ pub enum Work {
 
 impl Work {
     /// Every unit, in the order of the declaration.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 10] = [
         Self::Ed25519Verification,
         Self::Ed25519Signature,
+        Self::BlsVerification,
+        Self::BlsSignature,
+        Self::BlsAddition,
+        Self::BlsKeyDecompression,
         Self::X25519Agreement,
         Self::X25519PublicKey,
         Self::HashedByte,

@@ -61,8 +61,17 @@ impl Layout {
     pub fn from_deployment(deployment: &Deployment, title: &str) -> Result<Self, ManifestError> {
         let devices = deployment.devices.iter().map(|device| {
             let (name, group) = (device.name.as_str().into(), device.group.as_str().into());
-            let (address, signing_key, link_key, input_maximums) = Default::default();
-            Device { name, group, position: device.position, address, signing_key, link_key, input_maximums }
+            let (address, signing_key, link_key, aggregation_key, input_maximums) = Default::default();
+            Device {
+                name,
+                group,
+                position: device.position,
+                address,
+                signing_key,
+                link_key,
+                aggregation_key,
+                input_maximums,
+            }
         });
         let members = (0..deployment.devices.len() as u32).map(NodeId).collect();
         let manifest = Manifest {

@@ -61,6 +61,8 @@ pub struct Deployment {
     pub maximum_columns: Vec<(u16, String)>,
     /// The shape of the zone tree.
     pub layout: LayoutSettings,
+    /// Whether every device or none votes with a BLS key. With `None`, the planner chooses.
+    pub aggregates_signatures: Option<bool>,
     /// Where the workflow's keys were written, for error messages.
     pub workflow_lines: WorkflowLines,
     /// The periods that imported files state, which must equal the workflow's.
@@ -87,6 +89,7 @@ impl Deployment {
             workflow,
             maximum_columns,
             layout,
+            aggregates_signatures: None,
             workflow_lines,
             file_periods: FilePeriods::default(),
             new_epoch,
@@ -180,6 +183,7 @@ impl Deployment {
             workflow: document.workflow,
             maximum_columns: document.maximum_columns,
             layout: document.layout,
+            aggregates_signatures: document.aggregates_signatures,
             workflow_lines: document.lines,
             file_periods: file_periods.take(),
             new_epoch: None,

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use nexmoor_core::crypto::{DeviceKeys, SigningKey};
 use nexmoor_core::manifest::{Device, Lineage, MAX_CHUNK_BYTES, SignedManifest, Zone};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError, StageCost};
-use nexmoor_core::wire::{Certificate, Signatures, Statement};
+use nexmoor_core::wire::{Certificate, Signatures, Statement, VoteKey};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::deployment::check_device_count;
-use crate::keys::{DeviceKeyPairs, KeyRole, Keys, get_public_key};
+use crate::keys::{
+    DeviceKeyPairs, KeyRole, Keys, get_public_key, issue_aggregation_keys, select_aggregating_voters,
+};
 use crate::layout::build_zones;
 use crate::lineage::{build_lineage, check_committees};
 use crate::{Deployment, DeviceSpec, GroupNames, KeySource, PlanError};
@@ -43,12 +45,15 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Returns the key with which `node` votes, for tests. Panics unless the plan has every device's keys.
+    pub fn derive_vote_key(&self, node: NodeId) -> VoteKey {
+        VoteKey::new(self.mesh.get_manifest(), node, &self.device_keys[node.to_index()])
+    }
+
     /// Returns `content` with the signatures of `signers`, for tests. Panics unless the plan has every device's keys.
     pub fn certify_statement<T: Statement>(&self, content: T, signers: &[NodeId]) -> Arc<Certificate<T>> {
         let digest = content.get_digest(&self.mesh);
-        let shares = signers
-            .iter()
-            .map(|node| Signatures::sign(*node, &self.device_keys[node.to_index()].to_signing_key(), digest));
+        let shares = signers.iter().map(|node| Signatures::sign(*node, &self.derive_vote_key(*node), digest));
         let signatures = shares.fold(Signatures::default(), |sum, share| sum.merge(&share).unwrap_or(sum));
         Arc::new(Certificate { content, signatures })
     }
@@ -98,8 +103,10 @@ pub fn build_plan(
         stage_notes.push(preparation.notes);
         stage_costs.push(preparation.cost);
     }
+    let voters = select_aggregating_voters(&mesh, deployment.aggregates_signatures);
     let mut manifest = mesh.into_manifest();
     manifest.workflow.stages = specs;
+    issue_aggregation_keys(&mut manifest, &voters, key_source.get_previous_manifest(), &keys.device_seed);
     let mesh = Arc::new(index_manifest(manifest)?);
     let stages = registry.build_stages(&mesh).map_err(locate)?;
     summary_size::check_summary_size(&mesh, &stages)?;
@@ -148,6 +155,7 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
         address: device.address.as_deref().map(Into::into),
         signing_key: keys.signing_key,
         link_key: keys.link_key,
+        aggregation_key: None,
         input_maximums: (deployment.maximum_columns.iter())
             .filter_map(|(field_index, column)| Some((*field_index, *device.columns.get(column)?)))
             .collect(),

@@ -4,6 +4,10 @@ use nexmoor_core::metering::{Work, WorkCounts};
 use serde::{Deserialize, Serialize};
 
 // Multiples of one Ed25519 verification, from `cargo run --release -p nexmoor-core --example crypto_ratios`.
+const BLS_VERIFICATION_RATIO: f64 = 25.0;
+const BLS_SIGNATURE_RATIO: f64 = 3.6;
+const BLS_ADDITION_RATIO: f64 = 0.8;
+const BLS_DECOMPRESSION_RATIO: f64 = 0.7;
 const AGREEMENT_RATIO: f64 = 1.05;
 const PUBLIC_KEY_RATIO: f64 = 0.34;
 const HASHED_BYTE_RATIO: f64 = 7e-5;
@@ -34,6 +38,10 @@ impl CpuProfile {
         match work {
             Work::Ed25519Verification => verification_s,
             Work::Ed25519Signature => signature_s,
+            Work::BlsVerification => BLS_VERIFICATION_RATIO * verification_s,
+            Work::BlsSignature => BLS_SIGNATURE_RATIO * verification_s,
+            Work::BlsAddition => BLS_ADDITION_RATIO * verification_s,
+            Work::BlsKeyDecompression => BLS_DECOMPRESSION_RATIO * verification_s,
             Work::X25519Agreement => AGREEMENT_RATIO * verification_s,
             Work::X25519PublicKey => PUBLIC_KEY_RATIO * verification_s,
             Work::HashedByte => HASHED_BYTE_RATIO * verification_s,

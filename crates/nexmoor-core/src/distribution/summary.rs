@@ -38,7 +38,8 @@ impl ManifestSummary {
     pub fn from_manifest(manifest: &Manifest) -> Self {
         let Manifest { devices, workflow: Workflow { inputs, parameters, stages, policy, .. }, .. } =
             manifest;
-        let device_keys = hash_devices(devices, |device| (device.signing_key, device.link_key));
+        let device_keys =
+            hash_devices(devices, |device| (device.signing_key, device.link_key, &device.aggregation_key));
         Self([
             hash_part(&(manifest.operator_key, &manifest.delegation, device_keys)),
             hash_devices(devices, |device| {

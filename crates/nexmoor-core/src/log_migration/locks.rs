@@ -5,7 +5,7 @@
 
 use alloc::sync::Arc;
 
-use crate::crypto::{Digest, PublicKey};
+use crate::crypto::{AggregationKey, Digest, PublicKey};
 use crate::environment::Environment;
 use crate::storage::{EarlierLog, MemberState};
 use crate::wire::{Ballot, Certificate, Statement};
@@ -18,20 +18,18 @@ pub(super) const MAX_BALLOT_COUNT: usize = 16;
 fn verify_ballot(
     environment: &Environment,
     log: &EarlierLog,
-    council_keys: &[PublicKey],
+    council_keys: &[(PublicKey, Option<AggregationKey>)],
     certificate: &Certificate<Ballot>,
 ) -> bool {
     let Certificate { content, signatures } = certificate;
     let digest = Digest::compute(Ballot::DOMAIN, &(log.index.digest, content));
-    let listed_keys = environment.mesh.get_manifest().devices.iter().map(|device| &device.signing_key);
-    let signers = log.index.council.iter().filter(|(member, prefix)| {
-        let key = council_keys.iter().chain(listed_keys.clone()).find(|key| key.starts_with(prefix));
-        let signature = signatures.individual.iter().find(|(signer, _)| signer == member);
-        key.zip(signature).is_some_and(|(key, (_, signature))| {
-            environment.verifier.verify_signature(key, digest, signature)
-        })
-    });
-    log.councils.first().is_some_and(|council| signers.count() >= council.quorum.into())
+    let listed_keys = environment.mesh.get_manifest().devices.iter().map(|device| (device.signing_key, None));
+    let find_keys = |signer| {
+        let (_, prefix) = log.index.council.iter().find(|(member, _)| *member == signer)?;
+        council_keys.iter().copied().chain(listed_keys.clone()).find(|(key, _)| key.starts_with(prefix))
+    };
+    log.councils.first().is_some_and(|council| signatures.list_signers().len() >= council.quorum.into())
+        && signatures.verify_with_keys(&*environment.verifier, digest, find_keys)
 }
 
 /// Returns whether one of `ballots` shows that the latest lock in `member` is void.

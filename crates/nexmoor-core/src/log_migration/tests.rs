@@ -35,6 +35,7 @@ fn create_ring_with_age_limit(device_count: u8, lineage: Lineage, max_input_age:
         address: None,
         signing_key: [index; 32],
         link_key: [index; 32],
+        aggregation_key: None,
         input_maximums: Vec::new(),
     };
     let create_link =

@@ -58,6 +58,9 @@ pub struct Delegation {
     pub daily_key: Option<PublicKey>,
     /// The hashes of the signatures that a rotation of release 0.4.0 or earlier has kept valid. They only enter digests.
     pub retained_signatures: Vec<Digest>,
+    /// The one-time X25519 keys from which the devices derive their [BLS keys](super::IssuedKey).
+    #[serde(skip)]
+    pub aggregation_issuers: Vec<PublicKey>,
 }
 
 impl Manifest {

@@ -3,25 +3,40 @@
 //! As with those of version 3, each is `#[serde(skip)]` in its own struct, and they follow the earlier content. While
 //! all have their defaults, the manifest keeps its digest of version 4.
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
 use serde::{Deserialize, Serialize};
 
-use super::Manifest;
 use super::format_v3::FieldsV3;
 use super::format_v4::FieldsV4;
-use crate::crypto::Digest;
+use super::{IssuedKey, Manifest};
+use crate::crypto::{Digest, PublicKey};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FieldsV5 {
     shard_size: u32,
+    aggregation_issuers: Vec<PublicKey>,
+    /// The key of each device, or nothing if there is no issuer.
+    aggregation_keys: Vec<Option<Box<IssuedKey>>>,
 }
 
 impl FieldsV5 {
     pub(super) fn from_manifest(manifest: &Manifest) -> Self {
-        Self { shard_size: manifest.workflow.policy.shard_size }
+        let devices = manifest.devices.iter().filter(|_| manifest.has_aggregation_keys());
+        Self {
+            shard_size: manifest.workflow.policy.shard_size,
+            aggregation_keys: devices.map(|device| device.aggregation_key.clone()).collect(),
+            aggregation_issuers: manifest.delegation.aggregation_issuers.clone(),
+        }
     }
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
         manifest.workflow.policy.shard_size = self.shard_size;
+        manifest.delegation.aggregation_issuers = self.aggregation_issuers;
+        for (device, key) in manifest.devices.iter_mut().zip(self.aggregation_keys) {
+            device.aggregation_key = key;
+        }
         manifest
     }
 }

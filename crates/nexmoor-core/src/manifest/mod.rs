@@ -1,6 +1,7 @@
 //! The operator-signed description of a mesh: devices, links, zones and the workflow.
 
 mod acknowledgment_rule;
+mod aggregation_keys;
 mod configuration;
 mod configuration_change;
 mod delegation;
@@ -21,6 +22,7 @@ mod schedule;
 mod signed;
 mod workflow;
 
+use alloc::boxed::Box;
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -28,6 +30,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 pub use self::acknowledgment_rule::ReplicaChangeError;
+pub use self::aggregation_keys::IssuedKey;
 pub use self::configuration::{Committee, Configuration, Sites};
 pub use self::configuration_change::ConfigurationChange;
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
@@ -96,6 +99,9 @@ pub struct Device {
     pub signing_key: PublicKey,
     /// The X25519 key that authenticates the device's links.
     pub link_key: PublicKey,
+    /// The BLS key that verifies the device's votes. Without one, as before format 5, it votes with `signing_key`.
+    #[serde(skip)]
+    pub aggregation_key: Option<Box<IssuedKey>>,
     /// Pairs of an input field's index and a maximum that is lower than the workflow's for this device.
     pub input_maximums: Vec<(u16, f64)>,
 }

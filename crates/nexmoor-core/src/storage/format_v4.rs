@@ -232,7 +232,7 @@ fn convert_member(member: Member, iterations: StoredIterations) -> MemberState {
         admitted_round,
         complete_from: member.complete_from,
         earlier_ballot: member.earlier_ballot,
-        council_keys: member.council_keys,
+        council_keys: member.council_keys.into_iter().map(|key| (key, None)).collect(),
         acceptor: member.acceptor,
         tables: member.tables,
         iteration_round: member.iteration_round,

@@ -146,10 +146,14 @@ impl<'de> Deserializer<'de> for &mut Generator {
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         length: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
+        // Its first number counts its elements, and 65 stands for one of each kind.
+        if name == "Signatures" {
+            self.number_count = 64;
+        }
         self.visit_elements(length, visitor)
     }
 

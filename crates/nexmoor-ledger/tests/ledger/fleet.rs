@@ -48,6 +48,20 @@ fn cycles_are_consecutive_across_a_change_of_period() {
 }
 
 #[test]
+fn cycles_before_and_after_a_plan_that_aggregates_signatures_verify() {
+    let scenario = build_short_scenario(9, 8, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_until(&mut simulation, &file, 50.0);
+    let deployment = Deployment { aggregates_signatures: Some(true), ..scenario.deployment.clone() };
+    assert!(simulation.plan_update(&deployment, &[]).unwrap().mesh.get_manifest().has_aggregation_keys());
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    record_until(&mut simulation, &file, 179.0);
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_mesh().get_manifest().version, 2);
+    let verification = file.verify_against(&simulation).unwrap();
+    assert_eq!((verification.valid_cycle_count, verification.gaps.len()), (3, 0));
+}
+
+#[test]
 fn an_export_takes_farm_names_in_any_letter_case_as_one_farm() {
     let (mut simulation, file) =
         (Simulation::new(&build_scenario(9, 1, &[]), 1).unwrap(), TemporaryLedger::new());

@@ -4,6 +4,7 @@
 //! key is its recovery key: a seeded one, or one from manifest format version 1 before its first rotation. Its
 //! device keys are a one-way function of that key, the device's name and the manifest version that issued them.
 
+mod aggregation;
 mod rotation;
 
 use std::collections::HashMap;
@@ -13,6 +14,7 @@ use nexmoor_core::crypto::{DeviceKeys, PublicKey, SigningKey, encode_value};
 use nexmoor_core::link::derive_link_public_key;
 use nexmoor_core::manifest::{Delegation, OperatorCertificate};
 
+pub(crate) use self::aggregation::{issue_aggregation_keys, select_aggregating_voters};
 pub use self::rotation::{Rotation, RunningState, rotate_daily_key, rotate_operator_key};
 use crate::{DeviceSpec, PlanError};
 
@@ -70,6 +72,8 @@ pub(crate) struct Keys {
     pub(crate) delegation: Delegation,
     pub(crate) issued_keys: Vec<(KeyRole, SigningKey)>,
     pub(crate) devices: Vec<DeviceKeyPairs>,
+    /// The secret from which this plan derives new device keys.
+    pub(crate) device_seed: SigningKey,
 }
 
 pub(crate) fn get_public_key(key: &SigningKey) -> PublicKey {
@@ -97,6 +101,13 @@ fn derive_device_keys(seed: &SigningKey, name: &str, version: u32) -> DeviceKeyP
 }
 
 impl KeySource<'_> {
+    pub(crate) fn get_previous_manifest(&self) -> Option<&Manifest> {
+        match self {
+            Self::Previous { manifest, .. } => Some(manifest),
+            _ => None,
+        }
+    }
+
     pub(crate) fn issue_keys(self, devices: &[DeviceSpec]) -> Result<Keys, PlanError> {
         let (mut delegation, mut issued_keys) = (Delegation::default(), Vec::new());
         let (operator_key, device_seed) = match self {
@@ -123,7 +134,7 @@ impl KeySource<'_> {
         issued_keys.push((KeyRole::Operator, operator_key.clone()));
         let devices =
             devices.iter().map(|device| derive_device_keys(&device_seed, &device.name, 1)).collect();
-        Ok(Keys { version: 1, operator_key, delegation, issued_keys, devices })
+        Ok(Keys { version: 1, operator_key, delegation, issued_keys, devices, device_seed })
     }
 }
 
@@ -184,5 +195,6 @@ fn reissue_keys(
         delegation: previous.delegation.clone(),
         issued_keys: Vec::new(),
         devices: devices.iter().map(find_keys).collect(),
+        device_seed: seed,
     })
 }

@@ -1,4 +1,4 @@
-//! Signs the next manifest of a mesh with nothing changed but the operator's keys.
+//! Signs the next manifest of a mesh with nothing changed but the operator's keys and the keys that they have issued.
 
 use std::time::SystemTime;
 
@@ -6,7 +6,7 @@ use nexmoor_core::Manifest;
 use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
 
-use super::{KeyRole, compute_next_version, generate_key, get_public_key};
+use super::{KeyRole, compute_next_version, generate_key, get_public_key, issue_aggregation_keys};
 use crate::lineage::{build_available_lineage, list_forgotten_devices};
 use crate::plan::sign_manifest;
 use crate::{DEFAULT_SCHEDULE_DELAY, NewEpoch, PlanError};
@@ -74,6 +74,9 @@ pub fn rotate_operator_key(
     }
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
+    // Whoever has stolen the operator key from the planner's computer may have seen an issuer's secret there.
+    let voters = Vec::from_iter(previous.devices.iter().map(|device| device.aggregation_key.is_some()));
+    issue_aggregation_keys(&mut manifest, &voters, None, &generate_key()?);
     let mut rotation = issue_daily_key(previous, manifest, &operator_key, keeps_values, running)?;
     rotation.issued_keys.push((KeyRole::Operator, operator_key));
     if previous.delegation.certificate.is_none() {

@@ -34,6 +34,7 @@ pub(crate) struct Document {
     pub(crate) workflow: Workflow,
     pub(crate) radio: RadioSettings,
     pub(crate) layout: LayoutSettings,
+    pub(crate) aggregates_signatures: Option<bool>,
     pub(crate) has_rows_in_node_order: bool,
     /// Pairs of an input field's index and the nodes.csv column that lowers its maximum.
     pub(crate) maximum_columns: Vec<(u16, String)>,
@@ -262,6 +263,7 @@ pub(crate) fn parse_document(
         workflow,
         radio: options.radio,
         layout: options.layout,
+        aggregates_signatures: options.aggregates_signatures,
         has_rows_in_node_order: options.has_rows_in_node_order,
         maximum_columns,
         lines,

@@ -12,7 +12,7 @@ use crate::{LayoutSettings, RadioSettings};
 
 const KEYS: &str = "period, schedule_offset, input_window, min_round_interval, rounds_per_device, absence_timeout, \
     max_input_age, quorum, input_replicas, weak_nodes, witness_count, assume_no_corrupt_devices, tolerance, deadline, \
-    cell_size, zone_fan_out, region_size, shard_size, rows_in_node_order, [[input]], [[parameter]], [[stage]]";
+    cell_size, zone_fan_out, region_size, shard_size, aggregate_signatures, rows_in_node_order, [[input]], [[parameter]], [[stage]]";
 /// Keeps sums and multiples of durations far from overflow in the agents.
 const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
 
@@ -22,6 +22,7 @@ pub(crate) struct Options {
     pub(crate) policy: Policy,
     pub(crate) radio: RadioSettings,
     pub(crate) layout: LayoutSettings,
+    pub(crate) aggregates_signatures: Option<bool>,
     pub(crate) has_rows_in_node_order: bool,
 }
 
@@ -74,6 +75,7 @@ impl Options {
             "deadline" => policy.deadline = convert_duration(&value)?,
             _ if RadioSettings::KEYS.contains(&key) => self.radio.set_value(key, value)?,
             "rows_in_node_order" => self.has_rows_in_node_order = convert_value(value)?,
+            "aggregate_signatures" => self.aggregates_signatures = Some(convert_value(value)?),
             "cell_size" => self.layout.cell_size = convert_bounded(value, CELL_SIZE_RANGE)?,
             "zone_fan_out" => self.layout.fan_out = convert_bounded(value, FAN_OUT_RANGE)?,
             _ => {

@@ -1,6 +1,7 @@
 //! Tests of the planner through its public interface.
 
 mod addresses;
+mod aggregation;
 mod ambiguities;
 mod caps;
 mod columns;

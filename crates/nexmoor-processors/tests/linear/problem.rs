@@ -60,6 +60,7 @@ pub fn build_mesh(side: usize, region_size: u32, period: std::time::Duration) ->
         address: None,
         signing_key: Default::default(),
         link_key: Default::default(),
+        aggregation_key: None,
         input_maximums: Vec::new(),
     };
     let build_link = |(a, b)| Link { nodes: [NodeId(a as u32), NodeId(b as u32)], loss: 0.2, delay_ms: 30.0 };

@@ -57,6 +57,7 @@ impl Driver {
             address: None,
             signing_key: [0; 32],
             link_key: [0; 32],
+            aggregation_key: None,
             input_maximums: Vec::new(),
         };
         let mut zones = Vec::new();

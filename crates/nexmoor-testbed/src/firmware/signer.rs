@@ -5,6 +5,7 @@ use std::sync::Arc;
 use nexmoor_core::crypto::{Digest, SigningKey, sign_digest};
 use nexmoor_core::wire::{
     Certificate, Envelope, Item, Message, Request, RequestBody, Signable, Signatures, Signed, Statement,
+    VoteKey,
 };
 use nexmoor_core::{Mesh, NodeId};
 use serde::de::DeserializeOwned;
@@ -16,7 +17,8 @@ pub(super) struct Signer {
     pub mesh: Arc<Mesh>,
     pub node: NodeId,
     pub key: SigningKey,
-    pub accomplices: Vec<(NodeId, SigningKey)>,
+    pub vote_key: VoteKey,
+    pub accomplices: Vec<(NodeId, VoteKey)>,
 }
 
 impl Signer {
@@ -30,7 +32,7 @@ impl Signer {
 
     /// Returns this device's signature on `digest`, attributed to `signer`.
     pub fn sign_share(&self, signer: NodeId, digest: Digest) -> Signatures {
-        Signatures::sign(signer, &self.key, digest)
+        Signatures::sign(signer, &self.vote_key, digest)
     }
 
     fn renew_signature<T: Signable>(&self, signed: &mut Signed<T>) {
@@ -65,7 +67,8 @@ impl Signer {
         let Certificate { content, signatures } = Arc::make_mut(certificate);
         alter_reals(content, |real| real * factor);
         let digest = content.get_digest(&self.mesh);
-        let keys = self.accomplices.iter().map(|(node, key)| (*node, key)).chain([(self.node, &self.key)]);
+        let keys =
+            self.accomplices.iter().map(|(node, key)| (*node, key)).chain([(self.node, &self.vote_key)]);
         let shares = keys.map(|(node, key)| Signatures::sign(node, key, digest));
         *signatures = shares.fold(Signatures::default(), |sum, share| sum.merge(&share).unwrap_or(sum));
     }

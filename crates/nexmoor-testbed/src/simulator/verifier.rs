@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use nexmoor_agent::{CachingVerifier, SIGNATURE_CACHE_ENTRY_COUNT};
-use nexmoor_core::crypto::{Digest, PublicKey, Signature, SoftwareVerifier, Verifier};
+use nexmoor_core::crypto::{
+    AggregateSignature, AggregationKey, Digest, PublicKey, Signature, SoftwareVerifier, Verifier,
+};
 use nexmoor_core::metering::{Work, record_work, run_unmetered};
 
 use crate::cpu::CpuProfile;
@@ -32,5 +34,16 @@ impl Verifier for SharedVerifier {
     fn verify_signature(&self, key: &PublicKey, digest: Digest, signature: &Signature) -> bool {
         record_work(Work::Ed25519Verification, 1);
         run_unmetered(|| self.0.verify_signature(key, digest, signature))
+    }
+
+    fn verify_aggregate(
+        &self,
+        keys: &[AggregationKey],
+        digest: Digest,
+        signature: &AggregateSignature,
+    ) -> bool {
+        record_work(Work::BlsVerification, 1);
+        record_work(Work::BlsKeyDecompression, keys.len());
+        run_unmetered(|| self.0.verify_aggregate(keys, digest, signature))
     }
 }

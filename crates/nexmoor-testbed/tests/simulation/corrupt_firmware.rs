@@ -211,6 +211,17 @@ fn known_issue_an_item_flood_costs_per_device_jacobi_bounded_traffic() {
     assert_recovery(&scenario, &history, (&report, ""), MAX_SENT_KB);
 }
 
+#[test]
+fn forged_votes_and_certificates_neither_stall_nor_falsify_aggregated_certificates() {
+    for mode in [FalseWitness, Collude { relative_bias: 0.1 }, Mutate { probability: 0.3 }] {
+        for seed in get_seeds(2..3) {
+            let (mut scenario, _) = create_scenario(&mode, Placement::Central, seed);
+            scenario.deployment.aggregates_signatures = Some(true);
+            assert_outcome(&scenario, &run_scenario(&scenario, seed), seed);
+        }
+    }
+}
+
 fn check_interest_flood(method: &str, seed: u64) -> Report {
     let (scenario, _) =
         create_scenario_with(method, &InterestFlood { message_count: 20 }, Placement::Central, seed);

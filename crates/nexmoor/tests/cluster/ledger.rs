@@ -13,9 +13,19 @@ use crate::harness::{
 
 #[test]
 fn a_recorded_cycle_holds_the_binding_answer_of_another_device_and_verifies() {
+    check_recorded_cycle(&[]);
+}
+
+#[test]
+fn a_recorded_cycle_with_aggregated_certificates_verifies() {
+    check_recorded_cycle(&["--set", "aggregate_signatures=true"]);
+}
+
+fn check_recorded_cycle(cluster_options: &[&str]) {
     let directory = tempfile::tempdir().unwrap();
     write_scenario(&build_scenario(3.0), directory.path(), true).unwrap();
-    let mut launcher = Background::spawn(&["cluster", "up", directory.path().to_str().unwrap()]);
+    let arguments = [&["cluster", "up", directory.path().to_str().unwrap()], cluster_options].concat();
+    let mut launcher = Background::spawn(&arguments);
     let cluster = launcher.read_result();
     let [agent, other_agent] = [0, 4].map(|index| cluster["devices"][index]["api_address"].as_str().unwrap());
     let ledger = &format!("{}/ledger.sqlite", directory.path().display());

@@ -284,6 +284,24 @@ fn several_regions_of_8b27465_continue_and_take_a_plan() {
     assert!(list_answers(&simulation).all(|answer| answer.parameters[0] == Some(200.0)));
 }
 
+#[test]
+fn a_fleet_of_8b27465_aggregates_its_signatures_after_a_plan() {
+    let (mut simulation, mut deployment) = start_upgrade_at("8b27465/regions", 15 * 119_968_035);
+    simulation.run_until(1.1);
+    wait_for_value(&mut simulation, 1, 0.205, 30.0);
+    deployment.aggregates_signatures = Some(true);
+    let version = submit_update(&mut simulation, &deployment, 0);
+    wait_for_value(&mut simulation, version, 0.205, 120.0);
+    let (sender, votes) = std::sync::mpsc::channel();
+    crate::schedules::observe_items(&mut simulation, move |item| {
+        if let nexmoor_core::wire::Item::Vote(vote) = item {
+            _ = sender.send(vote.signatures.individual.is_empty());
+        }
+    });
+    simulation.run_for(30.0);
+    assert_eq!(votes.try_iter().min(), Some(true));
+}
+
 /// A Unix time just after the last round of the fixture `8b27465/changed`, whose inputs are under 80 s old.
 const CHANGED_END_S: u64 = 5 * 359_904_079;
 

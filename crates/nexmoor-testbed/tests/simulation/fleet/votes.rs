@@ -9,13 +9,12 @@ use crate::schedules::injector::{Injector, certify_statement};
 /// Has one member lock a proposal in the first view. The second view has another proposal, which every other member
 /// prepares. If `is_second_locked`, that member prepares it too, and another one locks it.
 fn check_switch(is_second_locked: bool) {
-    check_views(is_second_locked, false);
+    check_views(create_small_scenario(7), is_second_locked, false);
 }
 
 /// As [`check_switch`]. If `keeps_first_lock`, the first of those members misses the second view, and the switch
 /// replaces a failed member that has signed the second lock.
-fn check_views(is_second_locked: bool, keeps_first_lock: bool) {
-    let scenario = create_small_scenario(7);
+fn check_views(scenario: Scenario, is_second_locked: bool, keeps_first_lock: bool) {
     let mut simulation = start_simulation(&scenario, 1);
     let members = simulation.get_mesh().get_first_configuration().list_proposers();
     let injector = Injector::install_filter(&mut simulation, members[0]);
@@ -88,5 +87,12 @@ fn a_member_reports_no_lock_that_a_later_one_has_superseded() {
 
 #[test]
 fn a_member_that_has_missed_a_later_lock_gives_up_its_own_once_it_is_shown_that_lock() {
-    check_views(true, true);
+    check_views(create_small_scenario(7), true, true);
+}
+
+#[test]
+fn a_member_verifies_an_aggregated_lock_whose_signer_has_been_replaced() {
+    let mut scenario = create_small_scenario(7);
+    scenario.deployment.aggregates_signatures = Some(true);
+    check_views(scenario, true, true);
 }

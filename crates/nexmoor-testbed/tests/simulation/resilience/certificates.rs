@@ -25,7 +25,7 @@ fn a_certificate_needs_distinct_members_with_a_common_neighbor_and_one_content()
         };
         let certificate = Certificate {
             content: endorse_round(round),
-            signatures: Signatures { individual: signers.iter().map(sign_vote).collect() },
+            signatures: Signatures { individual: signers.iter().map(sign_vote).collect(), aggregate: None },
         };
         Certified::verify(mesh, &SoftwareVerifier, &threshold, &Arc::new(certificate)).is_some()
     };

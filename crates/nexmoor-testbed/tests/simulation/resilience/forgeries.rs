@@ -23,8 +23,8 @@ fn create_certifier<T: Statement>(
     simulation: &Simulation,
     signers: &[NodeId],
 ) -> impl Fn(T) -> Arc<Certificate<T>> + use<T> {
-    let (mesh, keys) = (simulation.get_mesh().clone(), &simulation.get_plan().device_keys);
-    let keys = Vec::from_iter(signers.iter().map(|node| (*node, keys[node.to_index()].to_signing_key())));
+    let (mesh, plan) = (simulation.get_mesh().clone(), simulation.get_plan());
+    let keys = Vec::from_iter(signers.iter().map(|node| (*node, plan.derive_vote_key(*node))));
     move |content| {
         let shares = keys.iter().map(|(node, key)| Signatures::sign(*node, key, content.get_digest(&mesh)));
         let signatures = shares.reduce(|sum, share| sum.merge(&share).unwrap()).unwrap();
