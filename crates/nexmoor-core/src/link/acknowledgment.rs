@@ -175,11 +175,12 @@ impl SentLog {
         }
     }
 
-    /// Releases the acknowledged fragments. Returns whether `largest` is new, which proves two-way contact.
+    /// Releases the acknowledged fragments. Returns whether `largest` is new, which proves two-way contact. If
+    /// `is_ordered`, a frame that `ack` reports as missing is retransmitted before its timeout.
     pub fn handle_ack(
         &mut self,
-        largest: u64,
-        ack: &Ack,
+        (largest, ack): (u64, &Ack),
+        is_ordered: bool,
         outbox: &mut Outbox,
         mut record_outcome: impl FnMut(&SentFrame, bool),
     ) -> bool {
@@ -189,6 +190,8 @@ impl SentLog {
             let is_received = distance == 0 || (is_covered && ack.bitmap >> (distance - 1) & 1 == 1);
             if is_received {
                 frame.fragments.iter().for_each(|fragment| outbox.acknowledge_fragment(fragment));
+            } else if frame.deadline.is_some() && is_ordered && is_covered {
+                frame.fragments.iter().for_each(|fragment| outbox.expire_fragment(fragment, frame.number));
             } else if frame.deadline.is_some() {
                 // A later frame may have overtaken this one.
                 return true;

@@ -8,6 +8,9 @@ use alloc::vec::Vec;
 
 use crate::time::{Duration, Instant};
 
+/// Most collisions involve two senders, which a pause of this share of their frames' retries separates.
+const PAUSE_SHARE: f32 = 0.4;
+
 /// The unacknowledged data frames of all links together. A frame counts only for a limited time, so that a dead or slow
 /// neighbor cannot keep the others waiting.
 #[derive(Default)]
@@ -55,11 +58,11 @@ impl CollisionBackoff {
         Self { hidden_count, contender_count: 0, pause_end: None }
     }
 
-    /// Starts a pause whose mean is one `collision_time` for each contender. `fraction` is a uniform sample of [0, 1).
+    /// Starts a pause whose mean is [`PAUSE_SHARE`] of `collision_time` for each contender. `fraction` is a uniform sample of [0, 1).
     pub fn record_timeout(&mut self, now: Instant, collision_time: Duration, fraction: f32) {
-        self.contender_count =
-            self.contender_count.saturating_mul(2).saturating_add(1).min(self.hidden_count);
-        let pause = collision_time.mul_f32(2.0 * fraction * f32::from(self.contender_count));
+        let max_count = (f32::from(self.hidden_count) / PAUSE_SHARE) as u8;
+        self.contender_count = self.contender_count.saturating_mul(2).saturating_add(1).min(max_count);
+        let pause = collision_time.mul_f32(2.0 * fraction * PAUSE_SHARE * f32::from(self.contender_count));
         self.pause_end = self.pause_end.max((!pause.is_zero()).then(|| now + pause));
     }
 
@@ -75,17 +78,17 @@ mod tests {
 
     #[test]
     fn the_pause_doubles_up_to_the_number_of_hidden_senders() {
-        let measure_pauses_s = |backoff: &mut CollisionBackoff| {
+        let measure_pauses_ds = |backoff: &mut CollisionBackoff| {
             [(); 5].map(|()| {
                 backoff.record_timeout(Instant(0), Duration::from_secs(1), 0.5);
-                backoff.pause_end.take().map_or(0, |end| (end - Instant(0)).as_secs())
+                backoff.pause_end.take().map_or(0, |end| ((end - Instant(0)).as_millis() + 50) / 100)
             })
         };
         let mut backoff = CollisionBackoff::new(11);
-        assert_eq!(measure_pauses_s(&mut backoff), [1, 3, 7, 11, 11]);
+        assert_eq!(measure_pauses_ds(&mut backoff), [4, 12, 28, 60, 108]);
         (0..2).for_each(|_| backoff.record_ack());
-        assert_eq!(measure_pauses_s(&mut backoff)[0], 9);
-        assert_eq!(measure_pauses_s(&mut CollisionBackoff::new(0)), [0; 5]);
+        assert_eq!(measure_pauses_ds(&mut backoff)[0], 100);
+        assert_eq!(measure_pauses_ds(&mut CollisionBackoff::new(0)), [0; 5]);
     }
 
     #[test]

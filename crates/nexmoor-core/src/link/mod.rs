@@ -52,6 +52,9 @@ pub const MAX_PENDING_BYTES: usize = 1 << 20;
 /// The most unacknowledged slots for one peer. Beyond it, the oldest slot of the lowest priority is evicted.
 pub const MAX_PENDING_SLOTS: usize = 4096;
 
+/// Under MAC retries, a receiver with more senders needs the window of [`collisions`].
+const MAX_UNCROWDED_SENDER_COUNT: usize = 6;
+
 /// One neighbor. The expected values only initialize the estimates.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerConfig {
@@ -134,7 +137,9 @@ impl Links {
     /// must differ on every start.
     pub fn new(radio: Radio, secret: [u8; 32], peers: &[PeerConfig], seed: [u8; 32], now: Instant) -> Self {
         let identity = Identity::new(secret, seed, now);
-        let pacer = Pacer::new(radio, &seed, now);
+        let mut pacer = Pacer::new(radio, &seed, now);
+        let sender_counts = peers.iter().map(|peer| usize::from(peer.hidden_count) + 1);
+        pacer.is_crowded = sender_counts.chain([peers.len()]).any(|count| count > MAX_UNCROWDED_SENDER_COUNT);
         let peers =
             peers.iter().enumerate().map(|(index, config)| Peer::new(index, config, &identity, &pacer));
         Self {

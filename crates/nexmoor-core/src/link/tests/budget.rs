@@ -83,3 +83,33 @@ fn background_data_fills_its_frames_under_mac_retries() {
     let duration = network.run_until(|network| network.get_messages(1).count() == 1);
     assert!(duration < Duration::from_secs(3), "12 kB took {duration:?}");
 }
+
+/// Returns a link under MAC retries whose sender has queued `count` critical messages, each of which fills most of a frame.
+fn send_frames_under_mac_retries(count: u64) -> Network {
+    let mut network = Network::connect_nodes(
+        Radio { mac_retry_count: 7, medium: crate::manifest::Medium::Hopping, ..HEADLINE_RADIO },
+        0,
+        &[(0, 1, 0.0)],
+    );
+    network.capture = Some(std::vec::Vec::new());
+    (0..count).for_each(|key| network.send_message(0, 0, key, crate::link::Priority::Critical, &[0; 1100]));
+    network
+}
+
+#[test]
+fn frames_share_late_acknowledgments_under_mac_retries() {
+    let mut network = send_frames_under_mac_retries(12);
+    network.run_until_idle();
+    let count_frames = |node| network.capture.iter().flatten().filter(|(sender, _)| *sender == node).count();
+    assert_eq!(network.get_messages(1).count(), 12);
+    assert!(count_frames(0) <= 12 && count_frames(1) <= 6, "{:?}", [0, 1].map(count_frames));
+}
+
+#[test]
+fn a_congested_device_waits_for_each_acknowledgment() {
+    let mut network = send_frames_under_mac_retries(12);
+    network.nodes[0].links.set_congested(true);
+    network.run_until_idle();
+    let ack_count = network.capture.iter().flatten().filter(|(sender, _)| *sender == 1).count();
+    assert!(ack_count >= 11, "{ack_count} acknowledgments");
+}
