@@ -40,7 +40,6 @@ fn map_stages(
 }
 
 /// Returns the forecast for some devices, given the decided input of each and its input of the current window.
-#[allow(dead_code)]
 pub(crate) fn compute_forecast<'a>(
     environment: &Environment,
     inputs: impl IntoIterator<Item = (NodeId, Option<&'a [f64]>, Option<&'a [f64]>)>,
@@ -58,7 +57,6 @@ pub(crate) fn compute_forecast<'a>(
 }
 
 /// Combines the forecasts of disjoint sets of devices.
-#[allow(dead_code)]
 pub(crate) fn merge_forecasts(environment: &Environment, forecasts: &[&InputForecast]) -> InputForecast {
     InputForecast(map_stages(environment, |index, stage| {
         let terms = Vec::from_iter(forecasts.iter().filter_map(|forecast| forecast.0.get(index)?.as_ref()));

@@ -21,6 +21,8 @@ pub enum Timer {
     CycleBoundary,
     /// The preparation of the scheduled round begins.
     ScheduledRoundLead,
+    /// A shard or a region sends its forecast of the window's inputs.
+    Forecast,
     /// A neighbor's mesh time has differed for long enough to poll.
     ClockDisagreement,
     /// The next clock poll may start.

@@ -1,13 +1,15 @@
 //! Connects a [`Proposer`] to the transport: sends its ballots, and turns the council's replies into its events.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::acceptor::{binds_wrong_cycle, verify_lock};
 use super::proposer::{Context, Event, Proposer};
 use crate::crypto::Digest;
+use crate::manifest::PathSearch;
 use crate::runtime::Runtime;
 use crate::transport::Topic;
-use crate::wire::{Ballot, Certificate, Certified, Justification, Threshold};
+use crate::wire::{Ballot, Certificate, Certified, Justification, RequestBody, Threshold};
 use crate::{Instant, NodeId};
 
 /// A candidate without a lock may be replaced after this many timeouts.
@@ -52,6 +54,18 @@ pub(crate) fn handle_refusal(
     Some(())
 }
 
+/// Returns the council's threshold with its members in the order in which this device asks them: the nearest first.
+pub(crate) fn order_voters(runtime: &Runtime) -> Threshold {
+    let (council, environment) = (&runtime.get_configuration().council, &runtime.environment);
+    let nodes = PathSearch::from_source(&environment.mesh, environment.node).map(|(node, _)| node);
+    let nearest = Vec::from_iter(nodes.filter(|node| council.contains(*node)).take(council.members.len()));
+    let mut threshold = Threshold::for_quorum(council);
+    threshold
+        .members
+        .sort_by_key(|member| nearest.iter().position(|node| node == member).unwrap_or(usize::MAX));
+    threshold
+}
+
 /// Returns the decision once the council has made it. [`Context`] describes `has_turn` and `view_time`.
 pub(crate) fn poll_decision(
     runtime: &mut Runtime,
@@ -63,7 +77,12 @@ pub(crate) fn poll_decision(
     loop {
         let context = Context { configuration, has_turn, view_time, timeout_count: count_timeouts(runtime) };
         let (ballot, request) = proposer.poll_ballot(&mut runtime.environment, &context)?;
-        let threshold = Threshold::for_quorum(&configuration.council);
+        let mut threshold = order_voters(runtime);
+        // The signers of the lock have just answered, and hold the proposal.
+        if let RequestBody::Commit(lock) = &request {
+            let signers = lock.signatures.list_signers();
+            threshold.members.sort_by_key(|member| !signers.contains(member));
+        }
         let certified = runtime.poll_certificate(Topic::Ballot, threshold, &ballot, || request)?;
         if ballot.is_commit {
             return Some(certified);

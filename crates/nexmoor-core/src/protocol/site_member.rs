@@ -13,7 +13,7 @@ use crate::{Mesh, NodeId, ZoneId};
 pub(super) struct SiteMember {
     region: ZoneId,
     pub tables: TableFetcher,
-    collector: Collector,
+    pub collector: Collector,
     pub batches: Batches,
     summarizer: Summarizer,
     pub stages: RegionStages,

@@ -69,6 +69,10 @@ impl ShardMember {
         }
     }
 
+    pub fn find_record(&self, node: NodeId) -> Option<&Record> {
+        self.collector.find_record(node)
+    }
+
     pub fn get_site(&self) -> &Committee {
         &self.site
     }

@@ -9,7 +9,7 @@ use super::proposal::build_proposal;
 use super::regions::{describe_region, find_passed_proposer, request_full_poll, request_summary};
 use super::scheduler::Plan;
 use super::step_detector::build_reset_proposal;
-use super::summaries::{HeldSummary, Summaries, get_notice_expiry};
+use super::summaries::{HeldSummary, Summaries, get_notice_expiry, is_eagerly_endorsed};
 use crate::agreement::binds_wrong_cycle;
 use crate::clock::{is_time_checked, poll_time_check};
 use crate::crypto::Digest;
@@ -51,6 +51,8 @@ pub(super) struct Drafter {
     forwarded: Vec<[u8; 4]>,
     /// The proposal that is being endorsed, and the request for that.
     draft: Option<(Endorsement, RequestBody)>,
+    /// Whether the first signers endorse `draft` without a request.
+    is_eager: bool,
     /// The cycle that the latest draft was to bind.
     pub cycle: Option<u64>,
     /// From when a draft may suspend a reachable device.
@@ -186,6 +188,12 @@ impl Drafter {
                 regions,
             });
         }
+        let is_polled =
+            |held: &HeldSummary| held.find_collector(&runtime.environment.mesh, plan.cycle).is_some();
+        self.is_eager = is_eagerly_endorsed(&runtime.environment.mesh, &proposal)
+            && choice.evidence.is_none()
+            && find_passed_proposer(runtime).is_none()
+            && selected.iter().all(|held| held.is_some_and(is_polled));
         self.cycle = plan.cycle;
         let summaries = selected.iter().map(|held| Some((*held)?.prefix)).collect();
         Some((Endorsement { proposal }, RequestBody::Endorse { round, choice, summaries }))
@@ -223,14 +231,18 @@ impl Drafter {
             (!poll_time_check(runtime)).then_some(())?;
             if is_time_checked(runtime) {
                 let request = RequestBody::EndorseReset { round: runtime.get_next_round() };
-                (self.draft, self.cycle) = (Some((build_reset_proposal(runtime), request)), None);
+                (self.draft, self.cycle, self.is_eager) =
+                    (Some((build_reset_proposal(runtime), request)), None, false);
             }
         }
         if self.draft.is_none() {
             self.draft = self.build_draft(runtime, context, (root_index as u8, &threshold), site_leaders);
         }
         let (draft, request) = self.draft.as_ref()?;
-        let endorsement = runtime.poll_certificate(Topic::Endorse, threshold, draft, || request.clone())?;
+        let endorsement = match self.is_eager {
+            true => runtime.poll_eager_certificate(Topic::Endorse, threshold, draft, || request.clone())?,
+            false => runtime.poll_certificate(Topic::Endorse, threshold, draft, || request.clone())?,
+        };
         self.draft = None;
         Some(endorsement.to_certificate())
     }

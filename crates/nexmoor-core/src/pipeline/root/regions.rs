@@ -6,7 +6,7 @@ use super::summaries::{HeldSummary, Summaries};
 use crate::crypto::Digest;
 use crate::runtime::Runtime;
 use crate::transport::{Audience, OutboundRequest, Topic};
-use crate::wire::{Membership, RequestBody, Summary, Threshold};
+use crate::wire::{Membership, RequestBody, Threshold};
 use crate::{Mesh, NodeId, ZoneId};
 
 /// Returns the first reachable proposer, if this device takes a turn beside it.
@@ -31,16 +31,11 @@ pub(super) fn describe_region(
     plan: &Plan,
     (region, best): (ZoneId, Option<&HeldSummary>),
 ) -> RegionStatus {
-    // A full poll that closed before the window ended has missed inputs of this cycle.
-    let policy = runtime.environment.mesh.get_policy();
-    let window_end_ms = plan.cycle.map_or(0, |cycle| policy.get_window_end(cycle).as_millis() as u64);
-    let find_collector = |summary: &Summary| {
-        Some(summary.batch.filter(|header| header.is_full_poll && header.closed_ms >= window_end_ms)?.leader)
-    };
+    let find_collector = |held: &HeldSummary| held.find_collector(&runtime.environment.mesh, plan.cycle);
     let held = summaries.list_summaries().filter(|held| held.summary.region == region && plan.is_full_poll);
-    let is_heard = (held.filter_map(|held| find_collector(&held.summary)))
+    let is_heard = (held.filter_map(find_collector))
         .any(|collector| Some(collector) != find_skipped_leader(runtime, region, plan));
-    let is_outdated = is_heard && best.is_some_and(|held| find_collector(&held.summary).is_none());
+    let is_outdated = is_heard && best.is_some_and(|held| find_collector(held).is_none());
     RegionStatus {
         region,
         absent_count: best.map(|held| held.summary.membership.absent.get_count()),

@@ -4,18 +4,20 @@ use super::failures::verify_report;
 use super::limiter::RoundLimiter;
 use super::notices::{HeldNotice, Notices};
 use super::proposal::build_proposal;
+use super::regions::find_passed_proposer;
 use crate::log::{is_recent, rank_batch};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::environment::Environment;
 use crate::log::find_expired_cycle;
+use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{
-    Certificate, Certified, Dependency, Endorsement, Item, Notice, ProposalChoice, Statement, Summary,
-    SummaryQuery,
+    Certificate, Certified, Dependency, Endorsement, Item, Notice, Proposal, ProposalChoice, Statement,
+    Summary, SummaryQuery, Threshold,
 };
-use crate::{Instant, NodeId, ZoneId};
+use crate::{Instant, Mesh, NodeId, ZoneId};
 
 const MAX_SUMMARIES_PER_REGION: usize = 6;
 
@@ -34,6 +36,12 @@ impl HeldSummary {
         self.summary.batch.is_some() && find_expired_cycle(environment, self.arrival).is_some()
     }
 
+    /// Returns the leader of its full poll, unless that has closed before the window of `cycle` ended.
+    pub fn find_collector(&self, mesh: &Mesh, cycle: Option<u64>) -> Option<NodeId> {
+        let end_ms = cycle.map_or(0, |cycle| mesh.get_policy().get_window_end(cycle).as_millis() as u64);
+        Some(self.summary.batch.filter(|header| header.is_full_poll && header.closed_ms >= end_ms)?.leader)
+    }
+
     pub fn to_item(&self) -> Item {
         Item::Summary(self.summary.to_certificate(), self.leader)
     }
@@ -45,6 +53,14 @@ pub(crate) struct Summaries {
     held: Vec<HeldSummary>,
     notices: Notices,
     limiter: RoundLimiter,
+    /// The prefixes of the summaries on which this member has last endorsed a round unasked.
+    endorsed_prefixes: Vec<[u8; 4]>,
+}
+
+/// Returns whether `proposal` needs neither the limit on unproductive rounds nor its proposer's absence clock. In a mesh
+/// without shards, a summary reaches the signers only through the proposer, whose request costs no further time.
+pub(super) fn is_eagerly_endorsed(mesh: &Mesh, proposal: &Proposal) -> bool {
+    mesh.has_collecting_sites() && proposal.get_binding_cycle().is_some() && proposal.missing_since.is_empty()
 }
 
 /// Returns when the batch of `held` is no longer expected.
@@ -138,11 +154,10 @@ impl Summaries {
         };
         self.held.iter().filter(|held| is_usable(&held.summary) && !held.is_expired(environment)).max_by_key(
             |HeldSummary { summary, .. }| {
-                rank_batch(
-                    environment,
-                    summary.batch,
-                    summary.record_count,
-                    summary.membership.absent.get_count(),
+                let absent_count = summary.membership.absent.get_count();
+                (
+                    rank_batch(environment, summary.batch, summary.record_count, absent_count),
+                    summary.speculation.guess.has_forecast,
                 )
             },
         )
@@ -154,6 +169,39 @@ impl Summaries {
         regions
             .map(|region| self.find_best(runtime, *region, &runtime.build_query(*region, is_full_poll)))
             .collect()
+    }
+
+    /// Endorses the binding round without a request, as soon as the full poll of every region has arrived.
+    pub fn endorse_eagerly(&mut self, runtime: &mut Runtime) -> Option<()> {
+        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+        let cycle = runtime
+            .environment
+            .get_due_cycle()
+            .filter(|_| mesh.has_collecting_sites() && !self.held.is_empty())?;
+        let leader = find_passed_proposer(runtime)?;
+        let is_shared = |root: &Committee| root.contains(leader) && root.contains(runtime.environment.node);
+        let root_index = configuration.roots.iter().position(is_shared)?;
+        let selected = self.select_best(runtime, true).into_iter();
+        let selected =
+            selected.map(|held| held.filter(|held| held.find_collector(&mesh, Some(cycle)).is_some()));
+        let selected = selected.collect::<Option<Vec<_>>>()?;
+        let prefixes = Vec::from_iter(selected.iter().map(|held| held.prefix));
+        (prefixes != self.endorsed_prefixes).then_some(())?;
+        let summaries = Vec::from_iter(selected.iter().map(|held| Some(&*held.summary)));
+        let choice = ProposalChoice {
+            root_index: root_index as u8,
+            is_full_poll: true,
+            cycle: Some(cycle),
+            ..Default::default()
+        };
+        let proposal = build_proposal(runtime, &summaries, &choice);
+        self.endorsed_prefixes = prefixes;
+        let endorsement = Endorsement {
+            proposal: Arc::new(proposal.filter(|proposal| is_eagerly_endorsed(&mesh, proposal))?),
+        };
+        let threshold = Threshold::for_root_value(&mesh, &configuration.roots[root_index]);
+        runtime.send_eager_vote(&threshold, leader, endorsement.get_digest(&mesh));
+        Some(())
     }
 
     pub fn handle_endorse(
