@@ -20,17 +20,16 @@ pub struct InputSample<'a> {
 
 /// A scalar stage's value at each device of a region, as an affine function of the coordinates in the region's box.
 ///
-/// An element holds the constant, and then one slope for each coordinate. It is empty if the value is 0, or if the
-/// device is among [`Resolution::listed`].
+/// An element holds the constant, and then one slope for each coordinate. It may omit trailing zeros.
 pub type Expansion = Vec<Vec<Bounded>>;
 
 /// The point at which a hit evaluates the [`Expansion`]s.
 pub struct Resolution {
     /// For each region: the coordinates, each from -1 to 1.
     pub coordinates: Vec<Vec<f64>>,
-    /// The values of the devices that are not affine on the box.
-    pub listed: Vec<(NodeId, Bounded)>,
-    /// A bound on the distance of any other device's exact value from its exact affine function at `coordinates`.
+    /// What to add to the functions of the devices that are not affine on the box.
+    pub corrections: Vec<(NodeId, Bounded)>,
+    /// A bound on the error of each device's value, besides those of its coefficients and its correction.
     pub absolute_error: f64,
 }
 

@@ -223,9 +223,10 @@ fn truncate_phase_results<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>)
 
 #[test]
 fn holders_that_omit_conclusions_hide_no_allocation_and_lose_to_one_complete_copy() {
+    // A solve with shortened values takes a phase of its own, after that of the allocation.
+    let scenario = build_scenario(9, 1, &[("groundwater.value_bytes", "7")]);
     let record_round = |honest_count: usize, alter_part| {
-        let (mut simulation, file) =
-            (Simulation::new(&build_scenario(9, 1, &[]), 1).unwrap(), TemporaryLedger::new());
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
         let mut corrupt_holders = simulation.get_mesh().get_first_configuration().regions[0].list_members();
         corrupt_holders.truncate(corrupt_holders.len() - honest_count);
         SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }

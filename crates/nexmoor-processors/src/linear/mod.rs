@@ -18,6 +18,7 @@ mod real;
 mod singularity;
 mod solver;
 mod sparse;
+mod speculation;
 mod system;
 mod valid_range;
 mod varying;
@@ -125,10 +126,10 @@ fn build_solver<T: Real>(
     mesh: &Mesh,
     spec: &StageSpec,
     system: Arc<System>,
-    mut options: Options,
+    options: Options,
     plan: Plan,
 ) -> Result<Arc<dyn Algorithm>, SettingError> {
-    let ranges = options.valid_ranges.take();
+    let ranges = options.valid_ranges.clone();
     let solver = LinearSolve::<T>::new(mesh, spec, system.clone(), options, plan)?;
     Ok(match ranges {
         Some(ranges) => Arc::new(CheckedSolve { solver, system, ranges }),

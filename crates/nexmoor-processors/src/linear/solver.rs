@@ -11,7 +11,7 @@ use nexmoor_core::crypto::{decode_value, encode_value};
 use nexmoor_core::manifest::{Setting, StageSpec};
 use nexmoor_core::stage::{
     Algorithm, Context, Estimate, Iteration, IterationPlan, IterationStart, Member, Payload, PayloadValue,
-    Placement, Processor, Query, Reduction, SettingError, Settings, StageError, Step,
+    Placement, Processor, Query, Reduction, SettingError, Settings, Speculation, StageError, Step,
 };
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use super::accuracy::{Accuracy, IterationTarget, RELATIVE_FLOOR};
 use super::answers::{decode_answers, encode_answers};
 use super::block_jacobi::{Attempt, BlockJacobi, BlockJacobiPlan, Verdict};
 use super::direct::Direct;
-use super::encoding::MAX_VALUE_BYTES;
+use super::encoding::{MAX_VALUE_BYTES, Magnitude};
 use super::jacobi::{Jacobi, JacobiPlan};
 use super::plan::Plan;
 use super::real::Real;
@@ -52,9 +52,9 @@ impl SweepKind {
 }
 
 pub(super) struct LinearSolve<T> {
-    system: Arc<System>,
+    pub system: Arc<System>,
     options: Options,
-    direct: Direct<T>,
+    pub direct: Direct<T>,
     block_jacobi: Option<BlockJacobi>,
     jacobi: Option<Arc<dyn Algorithm>>,
     target: IterationTarget,
@@ -62,6 +62,8 @@ pub(super) struct LinearSolve<T> {
     max_failure_count: Option<u8>,
     /// False if a downstream stage or a reader of the whole solution computes further, which may amplify errors.
     shortens_answers: bool,
+    /// Whether the direct method follows the speculation of the upstream stage.
+    speculates: bool,
 }
 
 fn build_direct_step(value_bytes: u8) -> Step {
@@ -75,8 +77,19 @@ fn build_result(method: Method, accuracy: Accuracy) -> Step {
     })
 }
 
-/// Returns the method that produced a result of [`build_result`], and its accuracy.
+/// Returns the result of a speculated direct solve, in 4 bytes.
+pub(super) fn build_short_result(accuracy: Accuracy) -> Payload {
+    let bounds =
+        [Magnitude::round_up(accuracy.absolute_error), Magnitude::round_down(accuracy.largest_value)];
+    Payload { reals: Vec::new(), bytes: encode_value(&bounds) }
+}
+
+/// Returns the method that produced a result, and its accuracy.
 pub(super) fn decode_result(result: &Payload) -> Result<(Method, Accuracy), StageError> {
+    if let Some(bounds) = decode_value::<[Magnitude; 2]>(&result.bytes).filter(|_| result.reals.is_empty()) {
+        let [absolute_error, largest_value] = bounds.map(Magnitude::to_value);
+        return Ok((Method::Direct, Accuracy { absolute_error, largest_value }));
+    }
     let (&[absolute_error, largest_value], &[method_code]) = (&result.reals[..], &result.bytes[..]) else {
         return Err("the result is malformed".into());
     };
@@ -101,11 +114,18 @@ impl<T: Real> LinearSolve<T> {
         if let Some((jacobi, count)) = jacobi.as_mut().zip(plan.max_failure_count) {
             jacobi.max_attempt_count = count;
         }
+        let shortens_answers = !options.is_cell_answer && !mesh.get_manifest().workflow.has_downstream(spec);
+        let is_direct =
+            jacobi.is_none() && plan.block_jacobi.is_none() && plan.value_bytes == MAX_VALUE_BYTES;
         Ok(Self {
+            speculates: shortens_answers
+                && is_direct
+                && options.valid_ranges.is_none()
+                && system.reads_first_upstream(),
             jacobi: jacobi
                 .map(|jacobi| jacobi.into_algorithm(Settings::new(mesh, &jacobi_spec)))
                 .transpose()?,
-            shortens_answers: !options.is_cell_answer && !mesh.get_manifest().workflow.has_downstream(spec),
+            shortens_answers,
             direct: Direct::new(mesh, system.clone(), plan.gains),
             block_jacobi: plan
                 .block_jacobi
@@ -165,8 +185,12 @@ impl<T: Real> Algorithm for LinearSolve<T> {
     fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
         if matches!(self.options.method, Method::Auto | Method::Direct) {
             // An error recurs, and is reported, in the first phase that needs the front.
-            let _ = self.direct.prepare_device(mesh, node);
+            let _ = self.direct.prepare_device(mesh, node, self.speculates);
         }
+    }
+
+    fn get_speculation(&self) -> Option<&dyn Speculation> {
+        self.speculates.then_some(self)
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {

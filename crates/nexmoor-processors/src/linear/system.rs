@@ -15,6 +15,7 @@ use nexmoor_core::{Mesh, NodeId, Reason, ZoneId};
 use super::sparse::{get_row_scale, validate_matrix};
 use super::varying::{check_value_count, read_varying};
 use super::wells::{RowRole, attach_wells, read_wells};
+use crate::reducers::Ball;
 
 /// Lists of indexes, stored contiguously.
 pub(super) struct IndexLists {
@@ -46,6 +47,7 @@ pub(super) struct System {
     /// Present if the system's flows are volumes in this many seconds, and the varying part is a volume in one cycle.
     period_s: Option<f64>,
     original_row_count: u32,
+    is_m_matrix: bool,
     /// Present if the stage has wells.
     row_roles: Option<Vec<RowRole>>,
     row_cells: Vec<ZoneId>,
@@ -78,6 +80,13 @@ fn read_row_devices(settings: &mut Settings<'_>, row_count: usize) -> Result<Vec
     Err(settings.build_error("row_devices", message))
 }
 
+/// Returns whether the other entries of `row` are at most 0, and its diagonal entry certainly covers their sum.
+fn is_m_matrix_row(matrix: &SparseMatrix, row: u32) -> bool {
+    let entries = || matrix.get_row_entries(row);
+    entries().all(|(column, value)| column == row || value <= 0.0)
+        && entries().map(|(_, value)| Ball::from(value)).sum::<Ball>().get_lower_bound() >= 0.0
+}
+
 impl System {
     pub fn read(settings: &mut Settings<'_>) -> Result<Self, SettingError> {
         let mesh = settings.get_mesh();
@@ -108,6 +117,7 @@ impl System {
             device_rows: IndexLists::from_pairs(mesh.get_node_count(), ownerships),
             coupled_rows: IndexLists::from_pairs(row_devices.len(), couplings),
             original_row_count: row_count as u32,
+            is_m_matrix: (0..row_devices.len() as u32).all(|row| is_m_matrix_row(&matrix, row)),
             row_roles,
             row_devices,
             matrix,
@@ -125,6 +135,11 @@ impl System {
     /// Returns the number of rows of the setting `matrix`, which precede the appended rows.
     pub fn get_original_row_count(&self) -> u32 {
         self.original_row_count
+    }
+
+    /// Returns whether the inverse is provably non-negative, and so bounds that of every principal submatrix.
+    pub fn is_m_matrix(&self) -> bool {
+        self.is_m_matrix
     }
 
     pub fn has_wells(&self) -> bool {
@@ -145,6 +160,11 @@ impl System {
     /// of a relative error.
     pub fn is_solution_row(&self, row: u32) -> bool {
         !self.get_row_role(row).is_transfer
+    }
+
+    /// Returns whether the varying part is the first upstream stage.
+    pub fn reads_first_upstream(&self) -> bool {
+        self.varying == Some(Operand::from_upstream(0))
     }
 
     pub fn has_varying_part(&self) -> bool {
@@ -212,7 +232,7 @@ impl System {
     }
 
     /// Returns the factor of the varying part. Until a new `period` starts, a cycle has another length than `period_s`.
-    fn compute_varying_scale(&self, context: &Context<'_>) -> f64 {
+    pub fn compute_varying_scale(&self, context: &Context<'_>) -> f64 {
         let Some((period_s, cycle)) = self.period_s.zip(context.cycle) else { return self.varying_scale };
         let (_, cycle_length) = context.mesh.get_policy().get_cycle_lengths(cycle);
         self.varying_scale * (period_s / cycle_length.as_secs_f64())
@@ -234,14 +254,19 @@ impl System {
             }
             _ => vec![Bounded::default()],
         };
-        let elements = rows.iter().zip(varying.iter().cycle()).map(|(row, varying)| {
-            let scale = varying_scale * self.get_row_role(*row).share;
-            let term = scale * varying.value;
-            let value = self.get_constant(*row) + term;
-            let rounding_error = if term == 0.0 { 0.0 } else { f64::EPSILON * (term.abs() + value.abs()) };
-            Bounded { value, absolute_error: scale.abs() * varying.absolute_error + rounding_error }
-        });
-        Ok(elements.collect())
+        let terms = rows.iter().zip(varying.iter().cycle());
+        Ok(terms
+            .map(|(row, varying)| self.compute_term(*row, self.get_constant(*row), varying_scale, *varying))
+            .collect())
+    }
+
+    /// Returns `constant` plus the part of a device's `varying` value that applies to its `row`.
+    pub fn compute_term(&self, row: u32, constant: f64, varying_scale: f64, varying: Bounded) -> Bounded {
+        let scale = varying_scale * self.get_row_role(row).share;
+        let term = scale * varying.value;
+        let value = constant + term;
+        let rounding_error = if term == 0.0 { 0.0 } else { f64::EPSILON * (term.abs() + value.abs()) };
+        Bounded { value, absolute_error: scale.abs() * varying.absolute_error + rounding_error }
     }
 
     /// Returns the right-hand side of the rows of `cell`, in the order of [`Self::get_zone_rows`]. A device that
@@ -270,6 +295,11 @@ pub(super) fn get_zones(mesh: &Mesh) -> impl DoubleEndedIterator<Item = ZoneId> 
 /// Returns every zone that has no children, ascending.
 pub(super) fn get_cells(mesh: &Mesh) -> impl Iterator<Item = ZoneId> + '_ {
     get_zones(mesh).filter(|zone| mesh.get_zone(*zone).children.is_empty())
+}
+
+/// Returns the region that holds `zone`, or `None` for a zone above the regions.
+pub(super) fn find_region(mesh: &Mesh, zone: ZoneId) -> Option<ZoneId> {
+    mesh.get_path_to_root(zone).find(|ancestor| mesh.find_region_index(*ancestor).is_some())
 }
 
 /// Returns the number of ancestors of `zone`.

@@ -41,6 +41,7 @@ pub(super) fn remove_violation(payload: &mut Payload) -> Result<Option<Violation
     remove_fields().ok_or_else(|| "a zone's payload lacks its range check".into())
 }
 
+#[derive(Clone)]
 pub(super) struct ValidRanges {
     wells: Option<Arc<SparseMatrix>>,
     /// The minimum and the maximum of each row of the setting `matrix`.

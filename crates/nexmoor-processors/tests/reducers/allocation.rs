@@ -22,7 +22,11 @@ fn run_workflow(workflow: &str, inputs: &Inputs, quota: f64) -> Result<StageRun,
     Driver::new(workflow, inputs.len(), &build_registry()).unwrap().run_round(inputs, &[Some(quota)])
 }
 
-fn build_responses(inputs: &Inputs, settings: &str, get_demand: impl Fn(&[Exact]) -> Exact) -> Vec<Response> {
+pub fn build_responses(
+    inputs: &Inputs,
+    settings: &str,
+    get_demand: impl Fn(&[Exact]) -> Exact,
+) -> Vec<Response> {
     let responses = inputs.iter().map(|input| {
         let values: Vec<Exact> =
             input.as_deref().unwrap_or(&[0.0, 1.0, 0.0, 0.0]).iter().copied().map(to_exact).collect();

@@ -7,6 +7,11 @@ mod caps;
 mod districts;
 mod driver;
 mod exact;
+#[allow(dead_code)]
+#[path = "../linear/problem.rs"]
+mod problem;
 mod readings;
+mod rounds;
 mod settings;
+mod speculation;
 mod statistics;

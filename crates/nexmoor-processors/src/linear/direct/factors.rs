@@ -184,24 +184,49 @@ impl<T: Real> Factors<T> {
     }
 }
 
-/// Solves the row-scaled system in one process, from the output of [`Factors::get_all_fronts`].
-pub(in crate::linear) fn solve_centrally(fronts: &[&Front], mut right_hand_side: Vec<f64>) -> Vec<f64> {
+/// Returns the columns that `fronts` solve for.
+pub(in crate::linear) fn list_pivot_columns<'a, T>(
+    fronts: &'a [&Front<T>],
+) -> impl Iterator<Item = usize> + Clone + 'a {
+    fronts
+        .iter()
+        .flat_map(|Front { factors, .. }| &factors.columns[..factors.pivot_count])
+        .map(|column| *column as usize)
+}
+
+/// Eliminates the pivot rows of `fronts`, which are listed parents first, from the row-scaled `right_hand_side`.
+pub(in crate::linear) fn eliminate_fronts<T: Real>(fronts: &[&Front<T>], right_hand_side: &mut [T]) {
     let mut values = Vec::new();
     for Front { factors, .. } in fronts.iter().rev() {
         values.clear();
         values.extend(factors.rows.iter().map(|row| right_hand_side[*row as usize]));
-        if values[..factors.pivot_count].iter().any(|value| *value != 0.0) {
+        if values[..factors.pivot_count].iter().any(|value| value.to_f64() != 0.0) {
             factors.eliminate_forward(&mut values);
             factors.rows.iter().zip(&values).for_each(|(row, value)| right_hand_side[*row as usize] = *value);
         }
     }
-    let mut solution = vec![0.0; right_hand_side.len()];
+}
+
+/// Computes `solution` at the pivot columns of `fronts`, from the output of [`eliminate_fronts`] and its other elements.
+pub(in crate::linear) fn substitute_fronts<T: Real>(
+    fronts: &[&Front<T>],
+    eliminated: &[T],
+    solution: &mut [T],
+) {
+    let mut values = Vec::new();
     for Front { factors, .. } in fronts {
         values.clear();
-        values.extend(factors.rows[..factors.pivot_count].iter().map(|row| right_hand_side[*row as usize]));
+        values.extend(factors.rows[..factors.pivot_count].iter().map(|row| eliminated[*row as usize]));
         values.extend(factors.columns[factors.pivot_count..].iter().map(|column| solution[*column as usize]));
         factors.substitute_backward(&mut values);
         factors.columns.iter().zip(&values).for_each(|(column, value)| solution[*column as usize] = *value);
     }
+}
+
+/// Solves the row-scaled system in one process, from the output of [`Factors::get_all_fronts`].
+pub(in crate::linear) fn solve_centrally(fronts: &[&Front], mut right_hand_side: Vec<f64>) -> Vec<f64> {
+    let mut solution = vec![0.0; right_hand_side.len()];
+    eliminate_fronts(fronts, &mut right_hand_side);
+    substitute_fronts(fronts, &right_hand_side, &mut solution);
     solution
 }

@@ -22,10 +22,10 @@ use super::accuracy::Accuracy;
 use super::dense::MAX_DENSE_SIZE;
 use super::encoding::{Block, MAX_VALUE_BYTES, Magnitude, decode_block, get_max_magnitude};
 use super::real::Real;
-use super::system::{System, get_depth, get_zones};
+use super::system::{System, find_region, get_depth, get_zones};
 
 /// Covers the rounding in the computation of the bound itself, which is of second order.
-const BOUND_MARGIN: f64 = 1.25;
+pub(super) const BOUND_MARGIN: f64 = 1.25;
 const MALFORMED: &str = "a zone's payload does not match its front";
 
 /// Why the matrix cannot be factored.
@@ -80,8 +80,8 @@ struct Summary {
 
 pub(super) struct Direct<T> {
     system: Arc<System>,
-    factors: Factors<T>,
-    gains: DirectGains,
+    pub factors: Factors<T>,
+    pub gains: DirectGains,
 }
 
 impl<T: Real> Direct<T> {
@@ -91,7 +91,9 @@ impl<T: Real> Direct<T> {
 
     /// Computes the fronts that `node` uses in the planned committees: a site member's region, and the zones above the
     /// regions at a root member. A device that joins a committee later computes them in its first round.
-    pub fn prepare_device(&self, mesh: &Mesh, node: NodeId) -> Result<(), FactorError> {
+    ///
+    /// If the stage `speculates`, a site member needs all zones above the regions, and a root member every zone.
+    pub fn prepare_device(&self, mesh: &Mesh, node: NodeId, speculates: bool) -> Result<(), FactorError> {
         let configuration = mesh.get_first_configuration();
         let is_solver = |zone: &ZoneId| match mesh
             .get_path_to_root(*zone)
@@ -103,7 +105,11 @@ impl<T: Real> Direct<T> {
         };
         let needed: BTreeSet<ZoneId> =
             get_zones(mesh).filter(is_solver).flat_map(|zone| mesh.get_path_to_root(zone)).collect();
-        self.factors.load_fronts(mesh, &|zone| needed.contains(&zone))
+        let is_root_member = configuration.roots.iter().any(|root| root.contains(node));
+        let is_speculated = |zone| {
+            speculates && (is_root_member || (!needed.is_empty() && find_region(mesh, zone).is_none()))
+        };
+        self.factors.load_fronts(mesh, &|zone| needed.contains(&zone) || is_speculated(zone))
     }
 
     pub fn reduce_cell(

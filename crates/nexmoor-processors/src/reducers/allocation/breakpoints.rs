@@ -7,22 +7,29 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use nexmoor_core::Mesh;
+use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::{
     Context, Estimate, Member, Outcome, Payload, PayloadValue, Reducer, StageError, Survey,
 };
 
 use super::groups::ROOT_GROUP;
-use super::problem::{Demand, LevelRule};
+use super::problem::{Demand, LevelRule, Operands};
 use super::sketch::{Hint, Sketch};
 use super::solution::{FINE_TARGET_RATIO, Price, Solution, get_target_error};
 use super::summary::{Summary, Window};
-use super::{BuiltInCost, Problem};
+use super::{BuiltInCost, Claim, Problem};
 use crate::reducers::Ball;
 use crate::reducers::short_real::ShortPair;
 
+#[derive(Clone)]
 pub(super) struct BreakpointSearch {
     pub problem: Arc<Problem>,
     pub cost: BuiltInCost,
+    /// Whether another stage reads this one.
+    pub has_downstream: bool,
+    /// Whether the inputs alone predict the price: the demand has no reference, or that is the mean of the levels.
+    pub is_forecastable: bool,
 }
 
 /// The excess, which is non-increasing and 0 at the optimal price, as a function of the offset from the center.
@@ -118,8 +125,31 @@ impl Excess<'_> {
 }
 
 impl BreakpointSearch {
+    pub(super) fn new(mesh: &Mesh, spec: &StageSpec, problem: Arc<Problem>, cost: BuiltInCost) -> Self {
+        let workflow = &mesh.get_manifest().workflow;
+        let is_mean_level = |index: usize| {
+            let StageSpec { processor, settings, .. } = &workflow.stages[index];
+            processor == "mean"
+                && settings.get("field") == spec.settings.get("level")
+                && !settings.contains_key("weight")
+        };
+        let is_forecastable =
+            matches!(problem.demand, Demand::Direct(_)) || spec.get_upstream_indexes().all(is_mean_level);
+        Self { problem, cost, has_downstream: workflow.has_downstream(spec), is_forecastable }
+    }
+
+    /// Returns the sketch of one device, as the pre-aggregation builds it.
+    pub(super) fn sketch_operands(&self, operands: &Operands) -> Option<Sketch> {
+        let (claim, rule) = (self.problem.build_claim(operands, Ball::ZERO), self.get_sketchable_rule());
+        let claim = if rule.is_some() { Claim { demand: claim.maximum, ..claim } } else { claim };
+        Some(Sketch::from_ramp(
+            &self.cost.build_ramp(&claim).ok()?,
+            rule.map(|rule| operands[3] / rule.ramp_width),
+        ))
+    }
+
     /// Returns the rule if a pre-aggregation can sketch the demand without knowing the upstream reference.
-    fn get_sketchable_rule(&self) -> Option<&LevelRule> {
+    pub(super) fn get_sketchable_rule(&self) -> Option<&LevelRule> {
         let Demand::FromLevel(rule) = &self.problem.demand else { return None };
         let is_known = !self.problem.has_upstream_limits() && !rule.level.has_upstream();
         (is_known && rule.reference.has_upstream() && self.cost == BuiltInCost::Quadratic).then_some(rule)
@@ -131,10 +161,14 @@ impl BreakpointSearch {
 
     fn compute_hint(&self, context: &Context<'_>, sketch: &Sketch) -> Result<Hint, StageError> {
         let quota = self.problem.get_cap(context, ROOT_GROUP)?;
-        Ok(sketch.compute_hint(quota, self.cost.get_excess_sign(), context.contributor_count))
+        Ok(sketch.enclose_price(
+            (quota, 0.0),
+            self.cost.get_excess_sign(),
+            context.contributor_count.max(1).into(),
+        ))
     }
 
-    fn search_window(
+    pub(super) fn search_window(
         &self,
         context: &Context<'_>,
         window: &Window,

@@ -92,6 +92,15 @@ impl Grid {
         coarser
     }
 
+    pub(super) fn scale_by(mut self, factor: f64) -> Self {
+        self.weights.values_mut().for_each(|weight| *weight *= factor);
+        self
+    }
+
+    pub(super) fn is_finite(&self) -> bool {
+        self.weights.values().all(|weight| weight.is_finite())
+    }
+
     /// Returns weighted points that approximate the original ones. Binning and subdivision both blur the weights,
     /// so they are first sharpened by as much; some results are therefore negative. Only the axes from
     /// `first_axis` on are refined in this way.

@@ -2,13 +2,15 @@
 //!
 //! It takes a phase of its own, after a method has found a violated cap, so a feasible round carries no byte for it.
 
+use alloc::boxed::Box;
 use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use nexmoor_core::stage::{
-    Algorithm, Context, Estimate, Member, Payload, PayloadValue, Query, Reduction, StageError, Step, Survey,
+    Algorithm, Context, Estimate, Member, Payload, PayloadValue, Query, Reduction, Speculation, StageError,
+    Step, Survey,
 };
 use nexmoor_core::{Reason, ZoneId, impl_payload_value};
 
@@ -25,7 +27,11 @@ const MAX_MESSAGE_CHARACTERS: usize = 200;
 
 /// Returns the phase that explains why the minimums of `group` exceed its cap.
 pub(super) fn build_diagnosis_step(group: usize) -> Step {
-    Step::Sweep(Query { data: (QUERY_TAG, group).to_payload(), iteration: None })
+    Step::Sweep(Query { data: build_diagnosis_query(group), iteration: None })
+}
+
+pub(super) fn build_diagnosis_query(group: usize) -> Payload {
+    (QUERY_TAG, group).to_payload()
 }
 
 fn get_diagnosed_group(query: &Query) -> Option<usize> {
@@ -93,11 +99,16 @@ impl Minimums {
 pub(super) struct DiagnosedAllocation {
     pub problem: Arc<Problem>,
     pub method: Arc<dyn Algorithm>,
+    pub speculation: Option<Box<dyn Speculation>>,
 }
 
 impl Algorithm for DiagnosedAllocation {
     fn get_survey(&self) -> Option<&dyn Survey> {
         self.method.get_survey()
+    }
+
+    fn get_speculation(&self) -> Option<&dyn Speculation> {
+        self.speculation.as_deref()
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {

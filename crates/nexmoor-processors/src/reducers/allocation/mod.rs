@@ -16,15 +16,17 @@ mod problem;
 mod ramp;
 mod sketch;
 mod solution;
+mod speculation;
 mod summary;
 
+use alloc::boxed::Box;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::manifest::StageSpec;
-use nexmoor_core::stage::{Algorithm, Factory, Reducer, SettingError, Settings};
+use nexmoor_core::stage::{Algorithm, Factory, Reducer, SettingError, Settings, Speculation};
 
 use self::bisection::Bisection;
 use self::breakpoints::BreakpointSearch;
@@ -58,12 +60,13 @@ fn build_allocation(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>,
         return build_allocation_with_cost(settings, cost);
     }
     let problem = Arc::new(Problem::from_settings(settings)?);
-    let method: Arc<dyn Algorithm> = if problem.tree.has_caps() {
-        Arc::new(CappedAllocation { problem: problem.clone(), cost })
-    } else {
-        BreakpointSearch { problem: problem.clone(), cost }.into_algorithm(spec)
-    };
-    Ok(Arc::new(DiagnosedAllocation { problem, method }))
+    if problem.tree.has_caps() {
+        let method = Arc::new(CappedAllocation { problem: problem.clone(), cost });
+        return Ok(Arc::new(DiagnosedAllocation { problem, method, speculation: None }));
+    }
+    let search = BreakpointSearch::new(mesh, spec, problem.clone(), cost);
+    let speculation = search.can_speculate().then(|| Box::new(search.clone()) as Box<dyn Speculation>);
+    Ok(Arc::new(DiagnosedAllocation { problem, method: search.into_algorithm(spec), speculation }))
 }
 
 /// Builds an allocation stage with any separable convex cost. Read the cost's own keys from `settings` first;
@@ -82,5 +85,5 @@ pub fn build_allocation_with_cost(
         ));
     }
     let method = Bisection { problem: problem.clone(), cost }.into_algorithm(spec);
-    Ok(Arc::new(DiagnosedAllocation { problem, method }))
+    Ok(Arc::new(DiagnosedAllocation { problem, method, speculation: None }))
 }

@@ -21,11 +21,21 @@ pub struct Claim {
     pub demand: Ball,
 }
 
+/// A device's weight, minimum, maximum, and its level or else its demand, if all are exact.
+pub(super) type Operands = [f64; 4];
+
 /// Demand that rises from the minimum to the maximum as `level` falls below `reference`.
 pub(super) struct LevelRule {
     pub level: Operand,
     pub reference: Operand,
     pub ramp_width: f64,
+}
+
+impl LevelRule {
+    fn compute_demand(&self, limits: &Claim, reference: Ball, level: Ball) -> Ball {
+        let fraction = Ball::from(0.5) + (reference - level) / Ball::from(self.ramp_width);
+        limits.minimum + (limits.maximum - limits.minimum) * fraction.clamp(Ball::ZERO, Ball::ONE)
+    }
 }
 
 pub(super) enum Demand {
@@ -125,13 +135,61 @@ impl Problem {
         let claim = self.read_limits(context, member)?;
         let demand = match &self.demand {
             Demand::Direct(demand) => demand.read_scalar(member)?.into(),
-            Demand::FromLevel(LevelRule { level, reference, ramp_width }) => {
-                let deficit = Ball::from(reference.read_scalar(member)?) - level.read_scalar(member)?.into();
-                let fraction =
-                    (Ball::from(0.5) + deficit / Ball::from(*ramp_width)).clamp(Ball::ZERO, Ball::ONE);
-                claim.minimum + (claim.maximum - claim.minimum) * fraction
-            }
+            Demand::FromLevel(rule) => rule.compute_demand(
+                &claim,
+                rule.reference.read_scalar(member)?.into(),
+                rule.level.read_scalar(member)?.into(),
+            ),
         };
         Ok(Claim { demand, ..claim })
+    }
+
+    fn list_operands(&self) -> [&Operand; 4] {
+        let (Demand::Direct(last) | Demand::FromLevel(LevelRule { level: last, .. })) = &self.demand;
+        [&self.weight, &self.minimum, &self.maximum, last]
+    }
+
+    /// Returns the operands of `member`, none of which may come from an upstream stage.
+    pub(super) fn read_operands(
+        &self,
+        context: &Context<'_>,
+        member: &Member<'_>,
+    ) -> Result<Operands, StageError> {
+        self.read_limits(context, member)?;
+        let [weight, minimum, maximum, last] =
+            self.list_operands().map(|operand| operand.read_scalar(member));
+        Ok([weight?, minimum?, maximum?, last?].map(|element| element.value))
+    }
+
+    /// Returns what [`Self::read_claim`] returns for a device with `operands` and `reference`.
+    pub(super) fn build_claim(&self, operands: &Operands, reference: Ball) -> Claim {
+        let [weight, minimum, maximum, last] = operands.map(Ball::from);
+        let claim = Claim { weight, minimum, maximum: maximum.max(minimum), demand: last };
+        match &self.demand {
+            Demand::Direct(_) => claim,
+            Demand::FromLevel(rule) => {
+                Claim { demand: rule.compute_demand(&claim, reference, last), ..claim }
+            }
+        }
+    }
+
+    /// Returns the smallest and the largest valid value of each operand.
+    fn list_operand_limits(&self) -> [(f64, f64); 4] {
+        self.list_operands()
+            .map(|operand| operand.get_limits().map_or((f64::MIN, f64::MAX), |limits| limits[0]))
+    }
+
+    /// Returns whether a valid input can have `operands`.
+    pub(super) fn admits_operands(&self, operands: &Operands) -> bool {
+        let limits = self.list_operand_limits();
+        operands[0] > 0.0
+            && operands.iter().zip(limits).all(|(value, (low, high))| (low..=high).contains(value))
+    }
+
+    /// Returns whether the shares of at most `device_count` valid inputs can add up to `total`.
+    pub(super) fn admits_total(&self, total: Ball, device_count: usize) -> bool {
+        let ([_, minimum, maximum, _], count) = (self.list_operand_limits(), device_count as f64);
+        total.get_upper_bound() >= count * minimum.0.min(0.0)
+            && total.get_lower_bound() <= count * maximum.1.max(minimum.1).max(0.0)
     }
 }

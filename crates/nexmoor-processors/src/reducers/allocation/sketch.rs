@@ -11,6 +11,7 @@ use nexmoor_core::impl_payload_value;
 
 use super::grid::Grid;
 use super::ramp::Ramp;
+use super::speculation::Interval;
 use super::summary::Window;
 use crate::reducers::short_real::{ShortPair, round_toward_zero};
 
@@ -50,6 +51,12 @@ impl Hint {
         let center = f64::from(self.center).max(self.ends.0).min(self.ends.1);
         Window { center, ends: self.ends, bracket: None, contributor_count }
     }
+
+    /// Returns an interval around the center that covers the window.
+    pub(super) fn to_interval(&self) -> Interval {
+        let Window { center, ends: ShortPair(low, high), .. } = self.to_window(0);
+        Interval::new_rounded(center, (center - low).max(high - center))
+    }
 }
 
 impl Sketch {
@@ -74,12 +81,31 @@ impl Sketch {
         }
     }
 
+    /// Returns the sketch of `factor` times as many devices of the same kinds.
+    pub(super) fn scale_by(self, factor: f64) -> Self {
+        Self {
+            final_total: factor * self.final_total,
+            level_sum: self.level_sum.map(|sum| factor * sum),
+            positive: self.positive.scale_by(factor),
+            negative: self.negative.scale_by(factor),
+        }
+    }
+
+    pub(super) fn get_level_sum(&self) -> f64 {
+        self.level_sum.unwrap_or(0.0)
+    }
+
+    pub(super) fn is_finite(&self) -> bool {
+        (self.final_total + self.get_level_sum()).is_finite()
+            && self.positive.is_finite()
+            && self.negative.is_finite()
+    }
+
     /// Returns pairs of a breakpoint and its signed weight.
-    fn list_breakpoints(&self, contributor_count: u32) -> Vec<(f64, f64)> {
-        let reference = self.level_sum.map(|sum| sum / f64::from(contributor_count.max(1)));
+    fn list_breakpoints(&self, count: f64) -> Vec<(f64, f64)> {
+        let reference = self.level_sum.map(|sum| sum / count);
         // With few contributors the minimum margin exceeds the spacing, so refining the grid would only cost time.
-        let first_axis =
-            if f64::from(contributor_count) <= MIN_MARGIN { 2 } else { usize::from(reference.is_none()) };
+        let first_axis = if count <= MIN_MARGIN { 2 } else { usize::from(reference.is_none()) };
         let breakpoints =
             [(&self.positive, 1.0), (&self.negative, -1.0)].into_iter().flat_map(|(grid, sign)| {
                 grid.list_points(first_axis).into_iter().map(move |([level, exponent], weight)| {
@@ -91,21 +117,29 @@ impl Sketch {
         breakpoints.filter(|(price, _)| price.is_normal()).collect()
     }
 
+    /// Returns the window for `count` contributors, whose total share may differ from the sketched one by `total_error`.
     /// `excess_sign` makes (total share - `quota`) non-increasing in the price.
-    pub(super) fn compute_hint(&self, quota: f64, excess_sign: f64, contributor_count: u32) -> Hint {
-        let breakpoints = self.list_breakpoints(contributor_count);
+    pub(super) fn enclose_price(
+        &self,
+        (quota, total_error): (f64, f64),
+        excess_sign: f64,
+        count: f64,
+    ) -> Hint {
+        let breakpoints = self.list_breakpoints(count);
         let prices = || breakpoints.iter().map(|(price, _)| *price);
         let highest = prices().fold(0.0, f64::max);
         let lowest = prices().fold(highest, f64::min) / 1e6;
-        // Returns the price at which the excess plus `margin` times the sum of the terms' magnitudes is 0.
-        let find_price = |margin: f64| {
+        // Returns the price at which the excess plus `side` times its possible error is 0.
+        let find_price = |side: f64| {
             let is_below_root = |price: f64| {
                 let terms = breakpoints
                     .iter()
                     .map(|(breakpoint, weight)| weight * (1.0 - price / breakpoint).max(0.0));
                 let (sum, magnitude) =
                     terms.fold((0.0, 0.0), |(sum, magnitude), term| (sum + term, magnitude + term.abs()));
-                excess_sign * (self.final_total + sum - quota) + margin * magnitude > 0.0
+                excess_sign * (self.final_total + sum - quota)
+                    + side * (TOTAL_MARGIN * magnitude + total_error)
+                    > 0.0
             };
             let (mut low, mut high) = (lowest, highest);
             for _ in 0..HALVING_COUNT {
@@ -115,11 +149,10 @@ impl Sketch {
             if low == lowest { 0.0 } else { high }
         };
         let spacing = self.positive.get_spacing(1).max(self.negative.get_spacing(1));
-        let count = f64::from(contributor_count.max(1));
         let error = spacing * spacing * (BIAS_MARGIN + NOISE_MARGIN / libm::sqrt(count));
         let margin = error.max(MIN_MARGIN * spacing / count);
         let factor = libm::exp(margin.min(16.0));
-        let [low, high] = [find_price(-TOTAL_MARGIN) / factor, find_price(TOTAL_MARGIN) * factor];
+        let [low, high] = [find_price(-1.0) / factor, find_price(1.0) * factor];
         let [low, high] = [low.min(high), high].map(|price| round_toward_zero(price.min(f32::MAX.into()), 4));
         Hint { ends: ShortPair(low, high), center: find_price(0.0) as f32 }
     }

@@ -3,7 +3,7 @@
 use nexmoor_core::stage::{Bounded, Context, Estimate, Member, StageError};
 use nexmoor_core::{Reason, impl_payload_value};
 
-use super::{Claim, Problem};
+use super::{BuiltInCost, Claim, Problem};
 use crate::reducers::Ball;
 use crate::reducers::short_real::{ShortPair, round_bound_up, round_toward_zero};
 
@@ -130,6 +130,16 @@ impl Solution {
             largest_share: bound_largest_share(context, total),
             is_free: false,
         }
+    }
+
+    /// Returns the price that yields the shares, if it is finite, and a bound on the error of each.
+    pub(super) fn get_price(&self, cost: BuiltInCost) -> Option<(Ball, f64)> {
+        let price = if self.is_free {
+            Some(Ball::ZERO).filter(|_| cost == BuiltInCost::Quadratic)
+        } else {
+            self.price
+        };
+        Some((price?, self.errors.1))
     }
 
     /// Returns the share of `member`. `compute_share` encloses a claim's shares at all prices in a ball.

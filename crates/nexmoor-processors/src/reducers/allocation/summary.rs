@@ -74,6 +74,20 @@ pub(super) struct Summary {
 }
 
 impl Summary {
+    /// Returns the summary of shares without a breakpoint in the window, and without their totals.
+    pub(super) fn from_line(value: Ball, slope: Ball, steepest_slope: f64) -> Self {
+        Self {
+            totals: Totals { lowest: Ball::ZERO, highest: Ball::ZERO },
+            value,
+            slope,
+            breakpoints: Vec::new(),
+            reach: f64::INFINITY,
+            steepest_slope,
+            probes: Vec::new(),
+            member_count: u32::MAX,
+        }
+    }
+
     pub(super) fn from_ramp(exact_ramp: &Ramp, window: &Window) -> Self {
         let center = Ball::from(window.center);
         let (lowest, highest) = window.get_offsets();

@@ -191,10 +191,10 @@ fn an_outcome_counts_only_from_a_site_of_the_devices_region() {
 
 /// Asserts that no device outside the committees settles the direct solve while `forge` runs, and that all do afterwards.
 #[track_caller]
-fn assert_forgery_is_not_used(forge: fn(&mut Item) -> bool) {
+fn assert_forgery_is_not_used(value_bytes: &str, forge: fn(&mut Item) -> bool) {
     let scenario = generate_with(
         GenerateOptions::new(Kind::Ideal, 100, 1),
-        &[("groundwater.method", "direct"), ("region_size", "50")],
+        &[("groundwater.method", "direct"), ("groundwater.value_bytes", value_bytes), ("region_size", "50")],
     );
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     let mesh = simulation.get_mesh().clone();
@@ -208,7 +208,7 @@ fn assert_forgery_is_not_used(forge: fn(&mut Item) -> bool) {
 
 #[test]
 fn a_cell_result_that_the_outcome_does_not_name_is_not_used() {
-    assert_forgery_is_not_used(|item| {
+    assert_forgery_is_not_used("8", |item| {
         let Item::Outcome(outcome) = item else { return false };
         let results = Arc::make_mut(outcome).content.part.results.iter_mut();
         let results = results.flat_map(|(_, results)| results).flatten();
@@ -216,9 +216,10 @@ fn a_cell_result_that_the_outcome_does_not_name_is_not_used() {
     });
 }
 
+/// A solve with shortened values does not speculate, so its phase has details.
 #[test]
 fn a_detail_that_the_conclusion_does_not_name_is_not_used() {
-    assert_forgery_is_not_used(|item| {
+    assert_forgery_is_not_used("7", |item| {
         let Item::PhaseResult(_, details) = item else { return false };
         details.iter_mut().map(|(_, detail)| Arc::make_mut(detail).bytes.push(0)).count() > 0
     });

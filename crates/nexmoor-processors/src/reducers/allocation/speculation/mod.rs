@@ -1,0 +1,169 @@
+//! Finds the price without a phase, from a guessed box of references and prices.
+//!
+//! On a small box, most shares are affine in both. A region sends the sums of their coefficients, and lists the inputs
+//! of the other devices. The root then knows the exact total share on the box, and proves the price as a phase would.
+
+mod forecast;
+mod guess;
+mod listing;
+mod region;
+mod total;
+
+use alloc::vec::Vec;
+
+use nexmoor_core::ZoneId;
+use nexmoor_core::metering::{Work, record_work};
+use nexmoor_core::stage::{
+    Conclusion, Context, Expansion, InputSample, Member, Outcome, Payload, PayloadValue, Resolution,
+    SpeculatedTerms, Speculation, Verdict,
+};
+
+use self::forecast::Forecast;
+pub(super) use self::guess::Interval;
+use self::guess::{GuessBox, Tangent};
+use self::region::RegionTotal;
+use self::total::MeshTotal;
+use super::breakpoints::BreakpointSearch;
+use super::groups::ROOT_GROUP;
+use super::infeasibility::build_diagnosis_query;
+use super::problem::Demand;
+use super::sketch::Hint;
+use super::solution::exceeds_cap;
+use crate::reducers::Ball;
+
+/// The floating-point operations on balls for one device, for a simulated processor's time.
+const OPERATIONS_PER_DEVICE: usize = 3_000;
+
+fn record_devices(device_count: usize) {
+    record_work(Work::FloatOperation, OPERATIONS_PER_DEVICE * device_count);
+}
+
+impl BreakpointSearch {
+    /// Returns whether a region can compute its shares from its inputs, the price and at most the reference.
+    pub(super) fn can_speculate(&self) -> bool {
+        match self.problem.demand {
+            Demand::Direct(_) => !self.problem.has_upstream(),
+            Demand::FromLevel(_) => self.get_sketchable_rule().is_some(),
+        }
+    }
+
+    /// Returns the reference of the round, or 0 if the demand has none.
+    fn read_reference(&self, common: &Member<'_>) -> Option<Ball> {
+        let Some(rule) = self.get_sketchable_rule() else { return Some(Ball::ZERO) };
+        Some(rule.reference.read_scalar(common).ok()?.into())
+    }
+
+    /// Returns what follows a guess whose box lacks the reference or the price.
+    fn plan_retry(
+        &self,
+        context: &Context<'_>,
+        terms: &SpeculatedTerms<'_>,
+        (reference, quota): (Ball, f64),
+        total: Option<&MeshTotal>,
+    ) -> Option<Verdict> {
+        let tangent = total.and_then(|total| total.compute_tangent(quota));
+        if terms.is_retry {
+            let window =
+                total?.plan_window(context, quota, tangent.map(|tangent| tangent.estimate_price(quota)));
+            return Some(Verdict::Resume(Some(window).to_payload()));
+        }
+        let prices = match (terms.survey, tangent) {
+            // A phase of the search itself takes fewer bytes, but cannot finish the stages that read this one.
+            (Some(_), _) if !self.has_downstream => return None,
+            (Some(survey), _) => Hint::from_payload(survey).ok()?.to_interval(),
+            (None, Some(tangent)) => {
+                tangent.enclose_price(quota, context.contributor_count, total?.reference_shift)
+            }
+            (None, None) => {
+                let (guess, _) = terms.regions.iter().flatten().next()?;
+                GuessBox::from_payload(guess).ok()?.price
+            }
+        };
+        Some(Verdict::Retry(GuessBox::from_reference(reference, prices).to_payload()))
+    }
+
+    fn conclude_round(
+        &self,
+        context: &Context<'_>,
+        terms: &SpeculatedTerms<'_>,
+    ) -> Option<(Conclusion, Option<Resolution>)> {
+        let (reference, quota) =
+            (self.read_reference(&terms.common)?, self.problem.get_cap(context, ROOT_GROUP).ok()?);
+        let total = MeshTotal::new(self, context, &terms.regions, reference);
+        let (mut resolution, mut verdict) = (None, None);
+        if let Some(total) = &total {
+            if exceeds_cap(total.get_minimum(), quota) {
+                verdict = Some(Verdict::Resume(build_diagnosis_query(ROOT_GROUP)));
+            } else if let Some((window, summary)) = total.summarize_near_root(context, quota)
+                && let Ok(Outcome::Done(solution)) = self.search_window(context, &window, &summary)
+            {
+                resolution = total.resolve_shares(&solution);
+                verdict = Some(Verdict::Hit(solution.to_payload()));
+            }
+        }
+        let verdict = verdict.or_else(|| self.plan_retry(context, terms, (reference, quota), total.as_ref()));
+        let tangent = total.and_then(|total| total.compute_tangent(quota)).or_else(|| {
+            let price = Hint::from_payload(terms.survey?).ok()?.to_interval().center;
+            Tangent::from_price(reference, price, quota, self.cost)
+        });
+        let state = tangent.map(|tangent| tangent.to_payload()).unwrap_or_default();
+        Some((Conclusion { verdict: verdict.unwrap_or_default(), state }, resolution))
+    }
+}
+
+impl Speculation for BreakpointSearch {
+    fn forecast(&self, context: &Context<'_>, samples: &[InputSample<'_>]) -> Option<Payload> {
+        record_devices(samples.len());
+        self.is_forecastable.then(|| Forecast::from_samples(self, context, samples).to_payload())
+    }
+
+    fn merge_forecasts(&self, context: &Context<'_>, forecasts: &[&Payload]) -> Option<Payload> {
+        let forecasts = forecasts.iter().filter_map(|forecast| Forecast::from_payload(forecast).ok());
+        let valid = forecasts.filter(|forecast| forecast.is_plausible(context.mesh));
+        valid.reduce(Forecast::merge).map(|forecast| forecast.to_payload())
+    }
+
+    fn guess(
+        &self,
+        context: &Context<'_>,
+        state: Option<&Payload>,
+        forecast: Option<&Payload>,
+    ) -> Option<Payload> {
+        let quota = self.problem.get_cap(context, ROOT_GROUP).ok()?;
+        let ramp_width = self.get_sketchable_rule().map_or(0.0, |rule| rule.ramp_width);
+        let guess = match forecast {
+            Some(forecast) => {
+                Forecast::from_payload(forecast).ok()?.build_box(self.cost, ramp_width, quota)?
+            }
+            None => Tangent::from_payload(state?).ok()?.build_box(context.mesh, ramp_width, quota),
+        };
+        Some(guess).filter(GuessBox::is_valid).map(|guess| guess.to_payload())
+    }
+
+    fn reduce_region(
+        &self,
+        context: &Context<'_>,
+        guess: &Payload,
+        _region: ZoneId,
+        members: &[Member<'_>],
+        upstream: Option<&Expansion>,
+    ) -> Option<(Payload, Option<Expansion>)> {
+        let guess =
+            GuessBox::from_payload(guess).ok().filter(|guess| guess.is_valid() && upstream.is_none())?;
+        let read_operands = |member: &Member<'_>| match member.input {
+            Some(_) => self.problem.read_operands(context, member).ok().map(Some),
+            None => Some(None),
+        };
+        let operands: Vec<_> = members.iter().map(read_operands).collect::<Option<_>>()?;
+        let (total, expansion) = RegionTotal::from_operands(self, guess, &operands)?;
+        Some((total.to_payload(), Some(expansion)))
+    }
+
+    fn conclude(
+        &self,
+        context: &Context<'_>,
+        terms: &SpeculatedTerms<'_>,
+    ) -> (Conclusion, Option<Resolution>) {
+        self.conclude_round(context, terms).unwrap_or_default()
+    }
+}

@@ -1,0 +1,310 @@
+//! Runs whole rounds as the runtime would, without a network: the forecast, the guess, a retry and the other phases.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use nexmoor_core::stage::{
+    Algorithm, Conclusion, Context, Estimate, InputSample, Member, Payload, Query, Settled, SpeculatedTerms,
+    Speculation, StageError, Step, Verdict,
+};
+use nexmoor_core::{Mesh, NodeId, ZoneId};
+
+/// Each device's input, or `None` for a device that does not contribute.
+type Inputs = [Option<Vec<f64>>];
+/// One payload for each stage.
+pub type Payloads = Vec<Option<Payload>>;
+
+#[derive(Clone, Default)]
+pub struct Guess {
+    pub stages: Payloads,
+    pub has_forecast: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Round {
+    /// Each stage's estimate at each device.
+    pub estimates: Vec<Vec<Estimate>>,
+    pub phase_count: usize,
+    /// The conclusions in the proposal.
+    pub conclusions: Vec<Option<Conclusion>>,
+    /// The size of each region's pre-aggregations and reductions, and of its reductions in a retry.
+    pub summary_bytes: Vec<usize>,
+    pub retry_bytes: Vec<usize>,
+    /// The size of all cell results.
+    pub cell_bytes: usize,
+}
+
+/// Runs a chain of stages, each of which reads the one before it.
+pub struct Pipeline {
+    pub mesh: Mesh,
+    pub stages: Arc<[Arc<dyn Algorithm>]>,
+}
+
+fn count_bytes(payloads: &Payloads) -> usize {
+    payloads.iter().flatten().map(Payload::get_byte_count).sum()
+}
+
+impl Pipeline {
+    fn get_context<'a>(&'a self, parameters: &'a [Option<f64>], contributor_count: u32) -> Context<'a> {
+        Context { mesh: &self.mesh, parameters, contributor_count, inactive: &[], cycle: None }
+    }
+
+    fn map_stages(&self, mut compute: impl FnMut(usize, &dyn Speculation) -> Option<Payload>) -> Payloads {
+        self.stages
+            .iter()
+            .enumerate()
+            .map(|(index, stage)| compute(index, stage.get_speculation()?))
+            .collect()
+    }
+
+    /// Returns the devices of `zone`, with their `upstream` values if there are any.
+    fn list_members<'a>(
+        &self,
+        zone: ZoneId,
+        inputs: &'a Inputs,
+        upstream: Option<&Vec<Estimate>>,
+    ) -> Vec<Member<'a>> {
+        let build_member = |node: &NodeId| Member {
+            node: *node,
+            input: inputs[node.to_index()].as_deref(),
+            upstream: Vec::from_iter(
+                upstream.map(|values| Settled::from_uncertified(values[node.to_index()].clone())),
+            ),
+        };
+        self.mesh.get_zone_nodes(zone).iter().map(build_member).collect()
+    }
+
+    /// Returns the mesh's forecast, from the `previous` inputs and those that have `arrived`.
+    pub fn compute_forecast(&self, previous: &Inputs, arrived: &Inputs) -> Payloads {
+        let context = self.get_context(&[], 0);
+        self.map_stages(|_, stage| {
+            let forecast_shard = |shard: &ZoneId| {
+                let pairs = self
+                    .list_members(*shard, previous, None)
+                    .into_iter()
+                    .zip(self.list_members(*shard, arrived, None));
+                stage.forecast(
+                    &context,
+                    &Vec::from_iter(pairs.map(|(previous, current)| InputSample { previous, current })),
+                )
+            };
+            let merge =
+                |forecasts: Vec<Payload>| stage.merge_forecasts(&context, &Vec::from_iter(&forecasts));
+            let forecast_region = |region: &ZoneId| {
+                merge(self.mesh.get_region_shards(*region).iter().filter_map(forecast_shard).collect())
+            };
+            merge(self.mesh.get_regions().iter().filter_map(forecast_region).collect())
+        })
+    }
+
+    pub fn build_guess(
+        &self,
+        parameters: &[Option<f64>],
+        previous: Option<&Round>,
+        forecast: Option<&Payloads>,
+    ) -> Guess {
+        let stages = self.map_stages(|index, stage| {
+            let state = previous.and_then(|round| Some(&round.conclusions[index].as_ref()?.state));
+            stage.guess(
+                &self.get_context(parameters, 0),
+                state,
+                forecast.and_then(|forecast| forecast[index].as_ref()),
+            )
+        });
+        Guess { stages, has_forecast: forecast.is_some_and(|forecast| count_bytes(forecast) > 0) }
+    }
+
+    fn reduce_region(
+        &self,
+        context: &Context<'_>,
+        guess: &Guess,
+        region: ZoneId,
+        inputs: &Inputs,
+    ) -> Payloads {
+        let (members, mut expansion) = (self.list_members(region, inputs, None), None);
+        self.map_stages(|index, stage| {
+            let (upstream, guess) = (expansion.take(), guess.stages.get(index)?.as_ref()?);
+            let reduction;
+            (reduction, expansion) =
+                stage.reduce_region(context, guess, region, &members, upstream.as_ref())?;
+            assert!(reduction.is_valid(), "{reduction:?}");
+            Some(reduction)
+        })
+    }
+
+    fn reduce_regions<'a>(
+        &self,
+        context: &Context<'_>,
+        guesses: &'a [Guess],
+        inputs: &Inputs,
+    ) -> Vec<(&'a Guess, Payloads)> {
+        let regions = self.mesh.get_regions().iter().zip(guesses.iter().cycle());
+        let context = &Context { parameters: &[], contributor_count: 0, ..*context };
+        regions.map(|(region, guess)| (guess, self.reduce_region(context, guess, *region, inputs))).collect()
+    }
+
+    /// Concludes the stages that follow the first, whose value is `common`. A retry has no `surveys`.
+    fn conclude_stages(
+        &self,
+        context: &Context<'_>,
+        regions: &[(&Guess, Payloads)],
+        common: &Estimate,
+        surveys: Option<&Payloads>,
+    ) -> Vec<Option<Conclusion>> {
+        let mut resolution = None;
+        let conclude_stage = |(index, stage): (usize, &Arc<dyn Algorithm>)| {
+            let (upstream, conclusion);
+            upstream = resolution.take();
+            let regions = regions
+                .iter()
+                .map(|(guess, reductions)| guess.stages.get(index)?.as_ref().zip(reductions[index].as_ref()));
+            let terms = SpeculatedTerms {
+                regions: regions.collect(),
+                survey: surveys.and_then(|surveys| surveys[index].as_ref()),
+                common: Member {
+                    node: NodeId(0),
+                    input: None,
+                    upstream: vec![Settled::from_uncertified(common.clone())],
+                },
+                upstream: upstream.as_ref(),
+                is_retry: surveys.is_none(),
+            };
+            (conclusion, resolution) = stage.get_speculation()?.conclude(context, &terms);
+            Some(conclusion)
+        };
+        self.stages.iter().enumerate().map(conclude_stage).collect()
+    }
+
+    fn reduce_zone<'a>(
+        &self,
+        (stage, context, query): (&dyn Algorithm, &Context<'_>, &Query),
+        zone: ZoneId,
+        list_members: &dyn Fn(ZoneId) -> Vec<Member<'a>>,
+        details: &mut BTreeMap<ZoneId, Payload>,
+    ) -> Result<Payload, StageError> {
+        let children = self.mesh.get_zone(zone).children.iter();
+        let children =
+            children.map(|child| self.reduce_zone((stage, context, query), *child, list_members, details));
+        let children: Vec<Payload> = children.collect::<Result<_, _>>()?;
+        let reduction = match children.is_empty() {
+            true => stage.reduce_cell(context, query, zone, &list_members(zone), &[])?,
+            false => stage.reduce_zone(context, query, zone, &Vec::from_iter(children.iter().map(Some)))?,
+        };
+        details.extend(reduction.detail.map(|detail| (zone, detail)));
+        Ok(reduction.upward)
+    }
+
+    /// Returns the finished pre-aggregation of the stage at `index`, and adds each region's part to `byte_counts`.
+    fn compute_survey(
+        &self,
+        context: &Context<'_>,
+        index: usize,
+        inputs: &Inputs,
+        byte_counts: &mut [usize],
+    ) -> Option<Payload> {
+        let (survey, mut terms) = (self.stages[index].get_survey()?, Vec::new());
+        let merge = |terms: Vec<Payload>| {
+            (!terms.is_empty()).then(|| survey.merge(context, &Vec::from_iter(&terms)).unwrap())
+        };
+        for (region, byte_count) in self.mesh.get_regions().iter().zip(byte_counts) {
+            let members =
+                self.list_members(*region, inputs, None).into_iter().filter(|member| member.input.is_some());
+            let term = merge(members.map(|member| survey.map(context, &member).unwrap()).collect());
+            *byte_count += term.as_ref().map_or(0, Payload::get_byte_count);
+            terms.extend(term);
+        }
+        Some(survey.finish(context, merge(terms)?).unwrap())
+    }
+
+    /// Runs a round in which the regions use `guesses` in turn. The first stage must have a common value.
+    pub fn run_round(
+        &self,
+        inputs: &Inputs,
+        parameters: &[Option<f64>],
+        guesses: &[Guess],
+    ) -> Result<Round, StageError> {
+        let context = &self.get_context(parameters, inputs.iter().flatten().count() as u32);
+        let regions = self.reduce_regions(context, guesses, inputs);
+        let mut round = Round {
+            summary_bytes: regions.iter().map(|(_, own)| count_bytes(own)).collect(),
+            ..Round::default()
+        };
+        let surveys = Payloads::from_iter((0..self.stages.len()).map(|index| {
+            let is_replaced =
+                regions.iter().any(|(guess, reductions)| guess.has_forecast && reductions[index].is_some());
+            (!is_replaced).then(|| self.compute_survey(context, index, inputs, &mut round.summary_bytes))?
+        }));
+        let mut conclusions = vec![None; self.stages.len()];
+        for (index, stage) in self.stages.iter().enumerate() {
+            if index == 1 {
+                conclusions = self.conclude_stages(context, &regions, &round.estimates[0][0], Some(&surveys));
+                round.conclusions.clone_from(&conclusions);
+            }
+            if let Some(Conclusion { verdict: Verdict::Retry(own), .. }) = &conclusions[index] {
+                let mut guess = self.build_guess(parameters, Some(&round), None);
+                guess.stages[index] = Some(own.clone());
+                let regions = self.reduce_regions(context, std::slice::from_ref(&guess), inputs);
+                round.retry_bytes = regions.iter().map(|(_, own)| count_bytes(own)).collect();
+                conclusions = self.conclude_stages(context, &regions, &round.estimates[0][0], None);
+                round.phase_count += 1;
+            }
+            let conclusion = conclusions[index].clone().unwrap_or_default();
+            let estimates = self.run_stage(
+                &**stage,
+                context,
+                inputs,
+                (&conclusion, surveys[index].as_ref()),
+                &mut round,
+            )?;
+            round.estimates.push(estimates);
+        }
+        Ok(round)
+    }
+
+    fn run_stage(
+        &self,
+        stage: &dyn Algorithm,
+        context: &Context<'_>,
+        inputs: &Inputs,
+        (conclusion, survey): (&Conclusion, Option<&Payload>),
+        round: &mut Round,
+    ) -> Result<Vec<Estimate>, StageError> {
+        let list_members = |zone| self.list_members(zone, inputs, round.estimates.last());
+        let (mut details, mut cell_results) = (BTreeMap::new(), BTreeMap::new());
+        let mut step = match conclusion.verdict.clone() {
+            Verdict::Hit(result) => {
+                for region in self.mesh.get_regions() {
+                    let speculation = stage.get_speculation().unwrap();
+                    let results = speculation
+                        .evaluate_region(context, conclusion, *region, &|| Ok(list_members(*region)))?;
+                    cell_results.extend(self.mesh.get_zone_cells(*region).zip(results));
+                }
+                Step::Done(result)
+            }
+            Verdict::Resume(data) => Step::Sweep(Query { data, iteration: None }),
+            Verdict::Miss => stage.begin(context, survey)?,
+            Verdict::Retry(_) => panic!("a retry has asked for another"),
+        };
+        while let Step::Sweep(query) = &step {
+            assert!(round.phase_count < Step::MAX_SWEEP_COUNT, "{query:?}");
+            round.phase_count += 1;
+            let total =
+                self.reduce_zone((stage, context, query), ZoneId::ROOT, &list_members, &mut details)?;
+            step = stage.finish(context, query, total)?;
+        }
+        let Step::Done(result) = step else { unreachable!() };
+        for cell in self.mesh.get_zone_cells(ZoneId::ROOT).filter(|_| !details.is_empty()) {
+            let mut path = Vec::from_iter(self.mesh.get_path_to_root(cell).map(|zone| &details[&zone]));
+            path.reverse();
+            cell_results.insert(cell, stage.evaluate_cell(context, &result, cell, &path)?);
+        }
+        round.cell_bytes += cell_results.values().map(Payload::get_byte_count).sum::<usize>();
+        let mut members = list_members(ZoneId::ROOT);
+        members.sort_by_key(|member| member.node);
+        let evaluate = |member: &Member<'_>| {
+            let cell_result = cell_results.get(&self.mesh.get_cell(member.node)).cloned().unwrap_or_default();
+            stage.evaluate(context, &result, &cell_result, member)
+        };
+        members.iter().map(evaluate).collect()
+    }
+}
