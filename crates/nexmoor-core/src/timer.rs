@@ -197,6 +197,8 @@ pub enum Timer {
     InstabilityPenalty,
     /// A neighbor is challenged again.
     ChallengeRetry,
+    /// The links to the neighbors that lead are probed.
+    LeaderProbe,
     /// This device's link report is about to expire.
     LinkReportRenewal,
     /// Traffic that has crossed a link stops overriding the reports of its failure.

@@ -42,6 +42,8 @@ use scheduler::Scheduler;
 use crate::manifest::Radio;
 use crate::time::{Duration, Instant};
 
+/// A key notice has the unverified link probed once that has been idle for this long.
+const UNVERIFIED_IDLE_TIME: Duration = Duration::from_secs(3);
 /// The largest message that [`Links::send_message`] accepts.
 pub const MAX_MESSAGE_BYTES: usize = 60_000;
 /// The smallest usable [`Radio::max_frame_bytes`]: the size of a handshake frame.
@@ -187,10 +189,10 @@ impl Links {
     }
 
     /// Sends a minimal frame that needs an acknowledgment, so that a dead idle link becomes unresponsive. Has no
-    /// effect if a frame is already unacknowledged, or if one was acknowledged in the last 3 s.
-    pub fn probe_peer(&mut self, now: Instant, peer: usize) {
+    /// effect if a frame is already unacknowledged, or if one was acknowledged in the last `idle_time`.
+    pub fn probe_peer(&mut self, now: Instant, peer: usize, idle_time: Duration) {
         if let Some(peer) = self.peers.get_mut(peer) {
-            peer.request_probe(now);
+            peer.request_probe(now, idle_time);
         }
     }
 
@@ -239,7 +241,7 @@ impl Links {
         let replaced = self.peers.get(peer).filter(|peer| !peer.is_responsive());
         let Some(config) = replaced.and_then(|peer| peer.build_replacement_config(key)) else { return };
         if let Some(index) = self.get_unverified_index() {
-            return self.probe_peer(now, index);
+            return self.probe_peer(now, index, UNVERIFIED_IDLE_TIME);
         }
         self.peers.push(Peer::new(self.peers.len(), &config, &self.identity, &self.pacer));
         self.replaced_peer = Some(peer);

@@ -195,7 +195,7 @@ impl Network {
     }
 
     pub fn probe_peer(&mut self, node: usize, peer: usize) {
-        self.nodes[node].links.probe_peer(self.now, peer);
+        self.nodes[node].links.probe_peer(self.now, peer, Duration::from_secs(3));
         self.drive_node(node);
     }
 

@@ -1,0 +1,98 @@
+//! Probes the neighbors that lead a committee, while the binding round runs.
+//!
+//! A link notices its peer's death only under traffic. A leader that has received all it needs gets none, and a source turns
+//! to the next member only once all links of that leader have failed. With the probes, those links fail at the same time.
+
+use crate::Instant;
+use crate::environment::CyclePosition;
+use crate::manifest::Radio;
+use crate::time::Duration;
+
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The probe interval is at least the airtime of this many minimal frames.
+const PROBE_INTERVAL_FRAME_COUNT: u32 = 128;
+/// The watch starts this many probe intervals before the window ends, which lets a link fail before the batches arrive.
+const LEAD_INTERVAL_COUNT: u32 = 3;
+
+/// Returns how long a watched link may be idle before it is probed.
+pub(crate) fn compute_probe_interval(radio: &Radio) -> Duration {
+    (radio.get_airtime(1) * PROBE_INTERVAL_FRAME_COUNT).max(MIN_PROBE_INTERVAL)
+}
+
+/// The schedule of the probes.
+#[derive(Default)]
+pub(crate) struct LeaderWatch {
+    /// A bit for each watched neighbor.
+    mask: u16,
+    /// The watched neighbors whose probes the links have yet to take.
+    due_mask: u16,
+    next_time: Instant,
+}
+
+impl LeaderWatch {
+    pub fn is_watched(&self, index: usize) -> bool {
+        self.mask >> index & 1 == 1
+    }
+
+    /// Returns a bit for each link to probe now.
+    pub fn take_due_mask(&mut self) -> u16 {
+        core::mem::take(&mut self.due_mask)
+    }
+
+    /// Watches the neighbors of `find_leaders` from shortly before the window's end until the round `is_complete` or has
+    /// taken `round_timeout`. Returns the time of the next call.
+    pub fn advance_watch(
+        &mut self,
+        (now, position): (Instant, CyclePosition),
+        [interval, round_timeout]: [Duration; 2],
+        is_complete: bool,
+        find_leaders: impl FnOnce() -> u16,
+    ) -> Option<Instant> {
+        let start = position.window.saturating_sub(interval * LEAD_INTERVAL_COUNT);
+        if is_complete || !(start..position.window + round_timeout).contains(&position.elapsed) {
+            (self.mask, self.next_time) = (0, now);
+            return (position.elapsed < start).then(|| now + (start - position.elapsed));
+        }
+        if now >= self.next_time {
+            self.mask = find_leaders();
+            (self.due_mask, self.next_time) = (self.mask, now + interval);
+        }
+        (self.mask != 0).then_some(self.next_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Returns the due probes and the next second to call, `time_s` into a cycle whose window ends at 20 s.
+    fn advance_watch(watch: &mut LeaderWatch, time_s: f64, is_complete: bool) -> (u16, Option<u64>) {
+        let (elapsed, window) = (Duration::from_secs_f64(time_s), SECOND * 20);
+        let position =
+            CyclePosition { cycle: 0, elapsed, is_in_window: elapsed < window, window, period: SECOND * 300 };
+        let time =
+            watch
+                .advance_watch((Instant(0) + elapsed, position), [SECOND, SECOND * 30], is_complete, || 0b10);
+        (watch.take_due_mask(), time.map(|time| (time - Instant(0)).as_secs()))
+    }
+
+    #[test]
+    fn leaders_are_probed_in_each_interval_from_before_the_window_end_until_the_result() {
+        let mut watch = LeaderWatch::default();
+        let steps = [5.0, 17.0, 17.5, 18.0].map(|time_s| advance_watch(&mut watch, time_s, false));
+        assert_eq!(steps, [(0, Some(17)), (0b10, Some(18)), (0, Some(18)), (0b10, Some(19))]);
+        assert_eq!([0, 1].map(|index| watch.is_watched(index)), [false, true]);
+        assert_eq!((advance_watch(&mut watch, 19.0, true), watch.is_watched(1)), ((0, None), false));
+    }
+
+    #[test]
+    fn the_watch_of_a_round_without_a_result_ends_after_the_round_timeout() {
+        let mut watch = LeaderWatch::default();
+        assert_eq!(
+            [49.0, 50.0].map(|time_s| advance_watch(&mut watch, time_s, false)),
+            [(0b10, Some(50)), (0, None)]
+        );
+    }
+}
