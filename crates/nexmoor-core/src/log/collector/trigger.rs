@@ -95,11 +95,12 @@ impl DeviceBudgets {
         let is_recovery = entry.record_version.boot != record.record_version.boot
             || (is_awaited && !repeats_conflict(entry, record));
         // An accused device's records pass only now and then, and each would cost a round. One accuser may be lying, so the
-        // device must also be excluded or unreachable.
+        // device must also be excluded, unreachable, or without another neighbor.
         let is_accused = || {
             let table = runtime.find_decided_table(mesh.get_node_region(record.node));
             table.is_some_and(|table| table.list_accusers(mesh, record.node).next().is_some())
                 && (header.is_some_and(|header| header.membership.excluded.contains(record.node))
+                    || mesh.get_neighbors(record.node).len() == 1
                     || !runtime.transport.is_reachable(environment, record.node))
         };
         let has_input = has_new_input(entry, record) && !is_accused();
