@@ -103,8 +103,7 @@ fn a_leader_in_a_crash_loop_costs_little_more_than_a_dead_one() {
 }
 
 #[test]
-#[should_panic(expected = "later than after the leader's death")]
-fn known_issue_a_leader_that_keeps_pausing_costs_little_more_than_a_dead_one() {
+fn a_leader_that_keeps_pausing_costs_little_more_than_a_dead_one() {
     assert_latencies(Medium::Ideal, &[[4.0, 1.0], [8.0, 2.0]], |mesh, leader, times_s| {
         repeat_fault(mesh, FaultKind::Pause, leader, times_s)
     });
