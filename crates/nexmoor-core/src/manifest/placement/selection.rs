@@ -3,7 +3,7 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use super::{COUNCIL_SIZE, SITE_SPARE_COUNT, get_root_size, get_site_size};
+use super::{COUNCIL_SIZE, get_root_size, get_site_size};
 use crate::manifest::{Committee, Neighbor, PathSearch, Sites};
 use crate::wire::find_pair;
 use crate::{Mesh, NodeId, ZoneId};
@@ -21,24 +21,12 @@ pub(super) struct Shape {
     pub domain_limit: usize,
     /// The members of the region's other sites, or of the other root. They are never selected, and their farms are avoided.
     pub others: Vec<NodeId>,
-    pub signer_layout: SignerLayout,
-}
-
-/// Where the first members lie, which sign each certificate while none has failed.
-#[derive(Clone, Copy)]
-pub(super) enum SignerLayout {
-    /// Wherever they add the least to the leader's multicast tree.
-    Tree,
-    /// As near to the leader as they can be.
-    Star,
-    /// On the path from the leader to this device.
-    Path(NodeId),
 }
 
 impl Shape {
     /// Returns the shape of a committee without a limit for each farm.
     pub fn new(anchor: NodeId, size: usize, others: Vec<NodeId>) -> Self {
-        Self { anchor, size, domain_limit: size, others, signer_layout: SignerLayout::Tree }
+        Self { anchor, size, domain_limit: size, others }
     }
 }
 
@@ -85,15 +73,11 @@ impl<'a> Placement<'a> {
     }
 
     /// Adds members up to `size`. It first reaches as many farms as the committee needs, and then takes the devices that
-    /// add the least to the leader's multicast tree, since every record crosses each of its links.
+    /// add the least to the leader's multicast tree, since every record crosses each of its links. A mesh with
+    /// collecting sites prefers the leader's neighbors, and those with two routes.
     pub fn add_members(&self, shape: &Shape, members: &mut Vec<NodeId>, size: usize) {
         let candidates = self.list_candidates(*members.first().unwrap_or(&shape.anchor));
-        let signer_path = match (shape.signer_layout, members.first()) {
-            (SignerLayout::Path(target), Some(leader)) => find_path(self.mesh, *leader, target),
-            _ => Vec::new(),
-        };
         for _ in members.len()..size {
-            let is_signer = members.len() + SITE_SPARE_COUNT < shape.size;
             let paths = candidates.iter().filter(|(node, _)| members.contains(node)).map(|(_, path)| path);
             let links: BTreeSet<&[NodeId]> = paths.flat_map(|path| path.windows(2)).collect();
             let farms: BTreeSet<&str> = members.iter().map(|member| self.get_farm(*member)).collect();
@@ -106,11 +90,10 @@ impl<'a> Placement<'a> {
                 let shared_count = path.windows(2).take_while(|link| links.contains(link)).count();
                 let sibling_count =
                     links.iter().filter(|link| link[0] == path[shared_count] && link[0] != *node).count();
-                let is_on_path = is_signer && signer_path.get(members.len()) == Some(node);
-                let tree_cost = if shape.size == COUNCIL_SIZE || is_on_path {
+                let tree_cost = if shape.size == COUNCIL_SIZE {
                     0
-                } else if is_signer && matches!(shape.signer_layout, SignerLayout::Star) {
-                    path.len()
+                } else if self.mesh.has_collecting_sites() {
+                    2 * path.len() + 3 * self.count_lacking_links(members, *node)
                 } else {
                     2 * (path.len() - shared_count) + 3 * sibling_count + path.len()
                 };
@@ -124,6 +107,16 @@ impl<'a> Placement<'a> {
                 .min_by_key(get_rank);
             members.extend(best.map(|(node, _)| *node));
         }
+    }
+
+    /// Returns how many of two short routes to `members` are lacking at `node`. With both, no single failure leaves it
+    /// behind a long detour, as it would where a site straddles the only link between two farms.
+    fn count_lacking_links(&self, members: &[NodeId], node: NodeId) -> usize {
+        let Some(&leader) = members.first() else { return 0 };
+        let link_count = members.iter().filter(|member| self.mesh.are_neighbors(**member, node)).count();
+        let has_detour =
+            self.mesh.are_neighbors(leader, node) && find_pair(self.mesh, &[leader, node]).is_some();
+        2_usize.saturating_sub(link_count + usize::from(has_detour))
     }
 
     /// Returns which preferences `node` would violate as a further member, the most important first.
@@ -186,24 +179,16 @@ impl<'a> Placement<'a> {
         let previous = sites.0.get(index).map_or(&[][..], |site| &site.members);
         let others =
             Vec::from_iter(sites.list_members().into_iter().filter(|member| !previous.contains(member)));
-        let (mesh, has_shards) = (self.mesh, self.mesh.has_collecting_sites());
+        let mesh = self.mesh;
         let anchor = match mesh.get_zone(region).site.get(index) {
-            Some(anchor) if index == 0 || has_shards => *anchor,
+            Some(anchor) if index == 0 || mesh.has_collecting_sites() => *anchor,
             _ => self.find_computing_anchor(region, &others),
         };
-        let mut shape = Shape::new(anchor, get_site_size(mesh), others);
-        // The first two sites face each other, so that their signers relay the batch.
-        if has_shards && index < 2 {
-            shape.signer_layout = SignerLayout::Path(mesh.get_anchor([ZoneId::ROOT, region][index]));
-        }
-        self.select_committee(&shape, previous)
+        self.select_committee(&Shape::new(anchor, get_site_size(mesh), others), previous)
     }
 
     pub fn select_collecting_site(&mut self, shard: ZoneId, previous: &[NodeId]) -> Committee {
-        let mesh = self.mesh;
-        let signer_layout = SignerLayout::Path(mesh.get_anchor(mesh.get_shard_region(shard)));
-        let shape =
-            Shape { signer_layout, ..Shape::new(mesh.get_anchor(shard), get_site_size(mesh), Vec::new()) };
+        let shape = Shape::new(self.mesh.get_anchor(shard), get_site_size(self.mesh), Vec::new());
         self.select_committee(&shape, previous)
     }
 
@@ -215,10 +200,6 @@ impl<'a> Placement<'a> {
             |node: &NodeId| others.iter().all(|other| self.get_farm(*other) != self.get_farm(*node));
         let anchor =
             self.list_candidates(center).into_iter().map(|(node, _)| node).find(is_apart).unwrap_or(center);
-        let mut shape = Shape::new(anchor, get_root_size(self.mesh), others);
-        if self.mesh.has_collecting_sites() {
-            shape.signer_layout = SignerLayout::Star;
-        }
-        self.select_committee(&shape, previous)
+        self.select_committee(&Shape::new(anchor, get_root_size(self.mesh), others), previous)
     }
 }
