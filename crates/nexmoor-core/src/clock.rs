@@ -297,9 +297,9 @@ impl Clock {
 
     fn start_poll(&mut self, runtime: &mut Runtime) {
         let (configuration, environment) = (runtime.get_configuration(), &mut runtime.environment);
-        let sites =
-            configuration.get_sites(&environment.mesh, environment.mesh.get_node_region(environment.node));
-        let site = sites.0.first().filter(|_| !configuration.has_member(environment.node));
+        let site = configuration
+            .get_collecting_site(&environment.mesh, environment.mesh.get_node_shard(environment.node));
+        let site = Some(site).filter(|_| !configuration.has_member(environment.node));
         if environment.now
             > self.backoff.0 + environment.timing.get_phase_timeout() * (1 << MAX_DOUBLING_COUNT)
         {

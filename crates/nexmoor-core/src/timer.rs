@@ -63,6 +63,10 @@ pub enum Timer {
     ProvisionalRecordTimeout,
     /// A full poll stops waiting for devices that it has polled repeatedly.
     FullPollTimeout,
+    /// A collecting leader polls the overdue devices again.
+    PollRepetition,
+    /// A collecting leader sends its signers a chunk that is not full.
+    ChunkFlush,
     /// A full poll stops waiting for the collecting sites of the late shards.
     ShardCarry,
     /// The leader may send the next receipts and hints.

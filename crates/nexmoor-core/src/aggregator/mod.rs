@@ -99,13 +99,6 @@ impl<S: Ord, D> Aggregator<S, D> {
         self.gather.as_ref()
     }
 
-    pub fn get_draft(&self) -> Option<&D> {
-        match &self.state {
-            State::Collecting => None,
-            State::Certifying(draft) | State::Delivering(draft) | State::Done(draft) => Some(draft),
-        }
-    }
-
     pub fn handle_event(&mut self, event: Event<S, D>) {
         self.state = match (core::mem::take(&mut self.state), event) {
             (state, Event::Opened(gather)) => {

@@ -7,11 +7,13 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::chunks::{AttestedChunk, ChunkStore};
+use super::references::Reference;
 use super::time_checks::{build_batch_clock, is_batch_signable};
 use crate::clock::{poll_time_check, refuse_time};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::{find_expired_cycle, rank_batch};
+use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::Table;
 use crate::wire::{
@@ -53,7 +55,7 @@ impl Batches {
     pub fn follow_log(&mut self, runtime: &Runtime) {
         if self.round != runtime.get_next_round() {
             self.round = runtime.get_next_round();
-            self.chunks.start_round(&runtime.environment.mesh, self.round);
+            self.chunks.start_round(self.round);
             self.certified.clear();
         }
         self.certified.retain(|held| find_expired_cycle(&runtime.environment, held.arrival).is_none());
@@ -83,18 +85,49 @@ impl Batches {
         sender: NodeId,
         packed: &Arc<PackedShardBatch>,
     ) -> Result<Arc<AttestedChunk>, Verdict> {
-        let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
-        let site = configuration.collecting_sites.get(&packed.header.shard).ok_or(Verdict::Done)?;
-        // The sender may be a new member.
-        (site.contains(sender) || configuration.get_sites(mesh, self.region).contains(sender))
-            .then_some(())
-            .ok_or(Verdict::Deferred)?;
-        self.chunks.insert_attested(&runtime.environment, (site, sender), packed)
+        let site = self.find_collecting_site(runtime, packed.header.shard, sender)?;
+        self.chunks.insert_attested(
+            &runtime.environment,
+            (&site, sender),
+            packed,
+            runtime.find_decided_table(self.region).map(|table| &**table),
+        )
     }
 
-    /// Returns the shard batch with `id`.
-    pub fn find_shard_batch(&self, mesh: &Mesh, id: ChunkId) -> Option<Item> {
-        Some(self.chunks.find_attested(id)?.build_reply(mesh))
+    pub fn handle_reference(
+        &mut self,
+        runtime: &Runtime,
+        (shard, sender): (ZoneId, NodeId),
+        bytes: &[u8],
+    ) -> Result<(), Verdict> {
+        self.find_collecting_site(runtime, shard, sender)?;
+        let reference = Reference::decode(&runtime.environment.mesh, shard, bytes).ok_or(Verdict::Garbled)?;
+        self.chunks.insert_reference((shard, sender), reference);
+        Ok(())
+    }
+
+    /// Returns the collecting site of `shard` if `sender` is a member of it or of a storing site.
+    fn find_collecting_site(
+        &self,
+        runtime: &Runtime,
+        shard: ZoneId,
+        sender: NodeId,
+    ) -> Result<Committee, Verdict> {
+        let configuration = runtime.get_configuration();
+        let site = configuration.collecting_sites.get(&shard).ok_or(Verdict::Done)?;
+        let is_member = site.contains(sender)
+            || configuration.get_sites(&runtime.environment.mesh, self.region).contains(sender);
+        // The sender may be a new member.
+        is_member.then(|| site.clone()).ok_or(Verdict::Deferred)
+    }
+
+    /// Returns the shard batch or the reference with `id`.
+    pub fn find_shard_item(&self, runtime: &Runtime, id: ChunkId) -> Option<Item> {
+        self.chunks.find_item(
+            &runtime.environment.mesh,
+            id,
+            runtime.find_decided_table(self.region).map(|table| &**table),
+        )
     }
 
     /// Returns the certified batch that has `digest`, or whose table has it.
@@ -123,7 +156,7 @@ impl Batches {
     }
 
     /// Votes for the batch of the `merged` batches and the records in `selection`, once its table is durable. Refuses it
-    /// at the leader's limit of tables.
+    /// at the leader's limit of tables. A member of another site only stores the table, and then needs no delta.
     pub fn handle_sign_batch(
         &mut self,
         runtime: &mut Runtime,
@@ -160,8 +193,14 @@ impl Batches {
         if (statement, header.leader) != (request.statement, request.author) {
             return Verdict::Done;
         }
+        let configuration = runtime.get_configuration();
+        let is_signer = configuration
+            .get_sites(&mesh, *region)
+            .find_site(header.leader)
+            .is_some_and(|site| site.contains(runtime.environment.node));
         let tables = &mut runtime.store.modify_state().member.tables;
         match tables.insert_table(Arc::new(table), *region, *round, Some(header.leader)) {
+            _ if !is_signer => {}
             true => runtime.send_durable_vote(request.author, statement),
             false => runtime.send_confirmation(request.author, statement, ConfirmationStatus::Unable),
         }
@@ -183,6 +222,9 @@ impl Batches {
         let Some(base) = runtime.find_decided_table(self.region).filter(|_| batch.round == self.round) else {
             return Verdict::Deferred;
         };
+        if delta.is_empty() && runtime.find_table(self.region, batch.table).is_none() {
+            return Verdict::Lacking(Vec::from([Dependency::Batch(batch.table)]));
+        }
         let sites = configuration.get_sites(&environment.mesh, self.region);
         let verify = |(site_index, site)| {
             Some((
@@ -194,19 +236,18 @@ impl Batches {
         let Some((site_index, batch)) = sites.0.iter().enumerate().find_map(verify) else {
             return Verdict::Garbled;
         };
-        let Some(table) = base.apply_delta(delta).filter(|table| table.get_digest() == batch.table) else {
-            return Verdict::Garbled;
+        let table = match runtime.find_table(self.region, batch.table) {
+            Some(table) => table.clone(),
+            None => match base.apply_delta(delta).filter(|table| table.get_digest() == batch.table) {
+                Some(table) => Arc::new(table),
+                None => return Verdict::Garbled,
+            },
         };
         let (record_count, leader) =
             (table.count_records(&environment.mesh, self.round, base), Some(batch.header.leader));
         let absent_count =
             table.get_entries().iter().filter(|entry| entry.record_round != self.round).count();
-        if runtime.store.modify_state().member.tables.insert_table(
-            Arc::new(table),
-            self.region,
-            self.round,
-            leader,
-        ) {
+        if runtime.store.modify_state().member.tables.insert_table(table, self.region, self.round, leader) {
             // A leader can have one table certified under any number of headers. The latest stays beside the new one.
             let is_same =
                 |held: &mut HeldBatch| (held.batch.table, held.site_index) == (batch.table, site_index);

@@ -6,13 +6,15 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::references::{Reference, count_input_fields};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::manifest::Committee;
 use crate::runtime::Verdict;
+use crate::table::Table;
 use crate::wire::{
     Certificate, Certified, ChunkId, ChunkSelection, Dependency, Item, PackedShardBatch, Record, RecordChunk,
-    ShardBatch, Signed, Statement, Threshold,
+    ShardBatch, Signed, Statement, Threshold, pack_records, unpack_records,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
@@ -22,6 +24,9 @@ pub(super) const CHUNK_SIZE: usize = 10;
 const MAX_RECORD_BYTES: usize = crate::link::MAX_MESSAGE_BYTES / (CHUNK_SIZE + 1);
 /// The records that are kept from one sender, for each device of the zone.
 const MAX_RECORDS_PER_DEVICE: usize = 4;
+
+/// The references that are kept from one sender for each shard, since several of its batches may be on their way.
+const MAX_REFERENCE_COUNT: usize = 3;
 
 /// Returns how many of the latest records from one sender a signer keeps for a zone of `node_count` devices.
 pub(super) fn compute_record_capacity(node_count: usize) -> usize {
@@ -41,10 +46,6 @@ pub(crate) fn verify_record(environment: &Environment, zone: ZoneId, signed: &Si
         && environment.verify_value(signed)
 }
 
-pub(crate) fn count_input_fields(mesh: &Mesh) -> usize {
-    mesh.get_manifest().workflow.inputs.len()
-}
-
 /// A certified shard batch.
 pub(crate) struct AttestedChunk {
     pub digest: Digest,
@@ -55,43 +56,24 @@ pub(crate) struct AttestedChunk {
     pub packed: Arc<PackedShardBatch>,
 }
 
-fn pack_batch(
-    mesh: &Mesh,
-    batch: &Certified<ShardBatch>,
-    reference: Option<&AttestedChunk>,
-) -> Arc<PackedShardBatch> {
-    let (nodes, records) =
-        (mesh.get_zone_nodes(batch.header.shard), reference.map_or(&[][..], |held| &held.batch.records));
+fn pack_batch(mesh: &Mesh, batch: &Certified<ShardBatch>, reference: &Reference) -> Arc<PackedShardBatch> {
+    let nodes = mesh.get_zone_nodes(batch.header.shard);
     Arc::new(PackedShardBatch {
         header: batch.header,
-        reference: reference.map(AttestedChunk::get_id),
-        records: batch.pack_records(nodes, count_input_fields(mesh), records),
+        reference: reference.id,
+        records: pack_records(&batch.records, nodes, count_input_fields(mesh), &reference.records),
         signatures: batch.to_certificate().signatures.clone(),
     })
 }
 
 impl AttestedChunk {
     /// Packs `batch` against `reference`, which its receivers hold or fetch.
-    pub fn new(
-        mesh: &Mesh,
-        (batch, site): (Certified<ShardBatch>, Committee),
-        reference: Option<&Self>,
-    ) -> Self {
+    pub fn new(mesh: &Mesh, batch: Certified<ShardBatch>, site: Committee, reference: &Reference) -> Self {
         Self { digest: batch.get_digest(mesh), packed: pack_batch(mesh, &batch, reference), batch, site }
     }
 
     pub fn get_id(&self) -> ChunkId {
         self.digest.to_prefix()
-    }
-
-    /// Returns whether it holds most devices of its shard, so that the next batches are packed against it.
-    pub fn is_reference(&self, mesh: &Mesh) -> bool {
-        2 * self.batch.records.len() > mesh.get_zone_nodes(self.batch.header.shard).len()
-    }
-
-    /// Returns the reply to a fetch, which needs no reference.
-    pub fn build_reply(&self, mesh: &Mesh) -> Item {
-        Item::ShardBatch { batch: pack_batch(mesh, &self.batch, None), is_offer: false }
     }
 }
 
@@ -105,12 +87,13 @@ pub(crate) enum Chunk {
 }
 
 impl Chunk {
+    pub fn get_signed_records(&self) -> &[Arc<Signed<Record>>] {
+        if let Self::Signed(chunk) = self { chunk } else { &[] }
+    }
+
     pub fn list_records(&self) -> impl Iterator<Item = &Record> {
-        let (signed, attested) = match self {
-            Self::Signed(chunk) => (&chunk[..], &[][..]),
-            Self::Attested(chunk) => (&[][..], &chunk.batch.records[..]),
-        };
-        signed.iter().map(|signed| &signed.content).chain(attested)
+        let attested = if let Self::Attested(chunk) = self { &chunk.batch.records[..] } else { &[] };
+        self.get_signed_records().iter().map(|signed| &signed.content).chain(attested)
     }
 
     /// Returns what it counts against [`compute_record_capacity`].
@@ -118,11 +101,19 @@ impl Chunk {
         self.list_records().count().max(1)
     }
 
-    /// Returns the reply to a fetch. `round` is that of [`Item::Records`].
-    pub fn build_reply(&self, mesh: &Mesh, round: Option<Round>) -> Item {
+    /// Returns the reply to a fetch. `round` is that of [`Item::Records`], and `table` is the decided one. A signer that
+    /// has missed a shard's batches holds only that.
+    pub fn build_reply(&self, mesh: &Mesh, round: Option<Round>, table: Option<&Table>) -> Item {
         match self {
             Self::Signed(chunk) => Item::Records(round, chunk.clone()),
-            Self::Attested(chunk) => chunk.build_reply(mesh),
+            Self::Attested(chunk) => {
+                let reference =
+                    table.map(|table| Reference::from_table(mesh, chunk.batch.header.shard, table));
+                Item::ShardBatch {
+                    batch: pack_batch(mesh, &chunk.batch, &reference.unwrap_or_default()),
+                    is_offer: false,
+                }
+            }
         }
     }
 }
@@ -134,28 +125,42 @@ type HeldChunk = (ChunkId, Chunk, Round);
 #[derive(Default)]
 pub(crate) struct ChunkStore {
     chunks: BTreeMap<(ZoneId, NodeId), VecDeque<HeldChunk>>,
+    references: BTreeMap<(ZoneId, NodeId), VecDeque<Arc<Reference>>>,
     round: Round,
 }
 
 impl ChunkStore {
-    /// Drops the chunks from before the previous round, whose batch may have missed its decision. The latest reference of
-    /// each shard stays.
-    pub fn start_round(&mut self, mesh: &Mesh, round: Round) {
+    /// Drops the chunks from before the previous round, whose batch may have missed its decision.
+    pub fn start_round(&mut self, round: Round) {
         let previous = core::mem::replace(&mut self.round, round);
-        let is_reference =
-            |chunk: &Chunk| matches!(chunk, Chunk::Attested(chunk) if chunk.is_reference(mesh));
-        for held in self.chunks.values_mut() {
-            let reference = held.iter().rfind(|(_, chunk, _)| is_reference(chunk)).map(|(id, ..)| *id);
-            held.retain(|(id, _, round)| *round >= previous || Some(*id) == reference);
-        }
+        self.chunks.values_mut().for_each(|held| held.retain(|(_, _, round)| *round >= previous));
     }
 
     fn find_chunk(&self, id: ChunkId) -> Option<&Chunk> {
         self.chunks.values().flatten().find(|(other, ..)| *other == id).map(|(_, chunk, _)| chunk)
     }
 
-    pub fn find_attested(&self, id: ChunkId) -> Option<&Arc<AttestedChunk>> {
-        if let Chunk::Attested(chunk) = self.find_chunk(id)? { Some(chunk) } else { None }
+    fn find_reference(&self, id: ChunkId) -> Option<(ZoneId, &Arc<Reference>)> {
+        let held = self
+            .references
+            .iter()
+            .flat_map(|((shard, _), held)| held.iter().map(|reference| (*shard, reference)));
+        held.into_iter().find(|(_, reference)| reference.id == Some(id))
+    }
+
+    /// Returns the shard batch or the reference with `id`.
+    pub fn find_item(&self, mesh: &Mesh, id: ChunkId, table: Option<&Table>) -> Option<Item> {
+        let chunk = self.find_chunk(id).filter(|chunk| matches!(chunk, Chunk::Attested(_)));
+        let reference =
+            || self.find_reference(id).map(|(shard, reference)| reference.build_reply(mesh, shard));
+        chunk.map(|chunk| chunk.build_reply(mesh, None, table)).or_else(reference)
+    }
+
+    pub fn insert_reference(&mut self, (shard, sender): (ZoneId, NodeId), reference: Arc<Reference>) {
+        let held = self.references.entry((shard, sender)).or_default();
+        held.retain(|other| other.id != reference.id);
+        held.push_front(reference);
+        held.truncate(MAX_REFERENCE_COUNT);
     }
 
     /// Stores `chunk` as the newest of `sender`, even if it is sent again.
@@ -199,21 +204,28 @@ impl ChunkStore {
         environment: &Environment,
         (site, sender): (&Committee, NodeId),
         packed: &Arc<PackedShardBatch>,
+        table: Option<&Table>,
     ) -> Result<Arc<AttestedChunk>, Verdict> {
         let (mesh, shard) = (&environment.mesh, packed.header.shard);
-        let find_reference =
-            |id| self.find_attested(id).ok_or_else(|| Verdict::Lacking(Vec::from([Dependency::Records(id)])));
-        let reference = packed.reference.map(find_reference).transpose()?;
-        let records = reference.map_or(&[][..], |reference| &reference.batch.records);
-        let content = packed.unpack_batch(mesh.get_zone_nodes(shard), count_input_fields(mesh), records);
-        let content = content.ok_or(Verdict::Garbled)?;
+        let find_reference = |id| {
+            let held = self.find_reference(id).map(|(_, reference)| reference.clone());
+            let reference = held.or_else(|| Some(Reference::from_table(mesh, shard, table?)));
+            reference
+                .filter(|reference| reference.id == Some(id))
+                .ok_or_else(|| Verdict::Lacking(Vec::from([Dependency::Records(id)])))
+        };
+        let reference = packed.reference.map(find_reference).transpose()?.unwrap_or_default();
+        let records = unpack_records(
+            &packed.records,
+            mesh.get_zone_nodes(shard),
+            count_input_fields(mesh),
+            &reference.records,
+        );
+        let content = ShardBatch { header: packed.header, records: records.ok_or(Verdict::Garbled)? };
         let digest = content.get_digest(mesh);
-        let chunk = match self
-            .find_attested(digest.to_prefix())
-            .filter(|held| (held.digest, &held.site) == (digest, site))
-        {
-            Some(held) => held.clone(),
-            None => {
+        let chunk = match self.find_chunk(digest.to_prefix()) {
+            Some(Chunk::Attested(held)) if (held.digest, &held.site) == (digest, site) => held.clone(),
+            _ => {
                 let certificate = Arc::new(Certificate { content, signatures: packed.signatures.clone() });
                 let batch =
                     environment.verify_certificate(&Threshold::for_region_value(mesh, site), &certificate);
@@ -226,6 +238,7 @@ impl ChunkStore {
             }
         };
         self.insert_chunk(mesh, (shard, sender), chunk.get_id(), Chunk::Attested(chunk.clone()));
+        self.insert_reference((shard, sender), reference.add_records(&chunk.batch.records));
         Ok(chunk)
     }
 

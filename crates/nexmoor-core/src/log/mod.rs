@@ -14,6 +14,7 @@ mod poll_times;
 mod pool;
 mod rank;
 mod receipts;
+mod references;
 mod requests;
 mod shard;
 pub(crate) mod submitter;
@@ -23,7 +24,7 @@ mod time_checks;
 
 pub(crate) use self::batches::Batches;
 pub(crate) use self::client::{Client, EntryView};
-pub(crate) use self::collector::Collector;
+pub(crate) use self::collector::{Collector, send_operand};
 pub(crate) use self::disk_monitor::DiskMonitor;
 pub(crate) use self::expiry::find_expired_cycle;
 pub(crate) use self::input_timer::{StoredDates, SubmissionTime};

@@ -38,25 +38,40 @@ pub(super) fn compute_lead(environment: &Environment, transit_time: Duration) ->
     (transit_time * 5 / 2).min(environment.get_cycle_position().window / 4)
 }
 
+/// Returns the part of `transit_time` that is neither slack nor a queue: the way of a record on a busy radio.
+fn get_path_time(environment: &Environment, transit_time: Duration) -> Duration {
+    transit_time.saturating_sub(environment.timing.get_timeout(0) / 2)
+}
+
+/// Returns how long a collecting site waits for a silent device that is reachable. A second round would take far longer.
+pub(super) fn get_shard_grace(environment: &Environment, transit_time: Duration) -> Duration {
+    (environment.mesh.get_policy().deadline / 5)
+        .clamp(get_path_time(environment, transit_time) * 2, transit_time * 4)
+}
+
 /// When a collecting site polls its devices, and when it stops waiting for them.
 #[derive(Clone, Copy)]
 pub(crate) struct PollTimes {
     pub start: Instant,
     pub earliest_end: Instant,
+    /// A record that has not arrived by then is probably lost.
+    pub overdue_time: Instant,
     pub deadline: Instant,
 }
 
 impl PollTimes {
     /// Returns the times of a poll that ends with the window of `cycle`. A record nearly always arrives within `transit_time`.
     pub fn new(environment: &Environment, cycle: Option<u64>, transit_time: Duration) -> Self {
-        // Without the slack and the queues of a timeout, the rest is the way of a reading from the window's last moment.
-        let hop_time = transit_time.saturating_sub(environment.timing.get_timeout(0) / 2);
-        let remaining = compute_remaining_time(environment, cycle, hop_time / 2);
+        // The margin is for a further reading from the window's last moment.
+        let margin = get_path_time(environment, transit_time) / 2;
+        let remaining = compute_remaining_time(environment, cycle, margin);
         let earliest_end = environment.now + remaining;
         let start = environment.now + remaining.saturating_sub(compute_lead(environment, transit_time));
-        let grace = get_grace_limit(&environment.mesh).clamp(hop_time * 2, transit_time * 3);
         // A poll after the window is the only cause of the records, so it gets the time of a repetition.
-        let deadline = if remaining.is_zero() { start + transit_time * 5 } else { earliest_end + grace };
-        Self { start, earliest_end, deadline }
+        let (overdue_time, deadline) = match remaining.is_zero() {
+            true => (start + transit_time * 2, start + transit_time * 5),
+            false => (earliest_end + margin, earliest_end + get_shard_grace(environment, transit_time)),
+        };
+        Self { start, earliest_end, overdue_time, deadline }
     }
 }

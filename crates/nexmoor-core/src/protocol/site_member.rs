@@ -1,13 +1,13 @@
 //! A device's part in the sites of one region: dispatches the region's items to the modules that own them.
 
-use crate::log::{Batches, Collector, Summarizer, TableFetcher};
+use crate::log::{Batches, Collector, Summarizer, TableFetcher, send_operand};
 use crate::pipeline::{Computations, RegionStages};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
-use crate::wire::{ConfirmationStatus, Dependency, Item, PackedShardBatch, Progress, RequestBody, Threshold};
+use crate::wire::{ConfirmationStatus, Dependency, Item, PackedShardBatch, Progress, RequestBody};
 use crate::{Mesh, NodeId, ZoneId};
 
 pub(super) struct SiteMember {
@@ -49,9 +49,9 @@ impl SiteMember {
     }
 
     pub fn find_item(&self, runtime: &Runtime, dependency: Dependency) -> Option<Item> {
-        self.collector.find_item(&runtime.environment.mesh, dependency).or_else(|| match dependency {
+        self.collector.find_item(runtime, dependency).or_else(|| match dependency {
             Dependency::Batch(digest) => self.batches.find_item(runtime, digest),
-            Dependency::Records(id) => self.batches.find_shard_batch(&runtime.environment.mesh, id),
+            Dependency::Records(id) => self.batches.find_shard_item(runtime, id),
             Dependency::Commits(prefix) => self.stages.find_commits(prefix),
             _ => None,
         })
@@ -64,6 +64,7 @@ impl SiteMember {
         arrival: &Arrival,
     ) {
         let Item::Record { record, needs_reply, is_for_recipient } = &arrival.item else { return };
+        self.tables.is_urgent = true;
         let is_for_recipient = *is_for_recipient
             && (arrival.source != record.content.node
                 || self.collector.may_stand_in(runtime, &record.content));
@@ -87,9 +88,14 @@ impl SiteMember {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
         let sites = configuration.get_sites(&mesh, self.region);
         if let Some(site) = sites.find_site(runtime.environment.node).filter(|_| is_offer) {
+            self.tables.is_urgent = true;
             self.collector.handle_shard_batch(runtime, &chunk, source);
-            let copy = Item::ShardBatch { batch: packed.clone(), is_offer: false };
-            runtime.send_to_signers(&Threshold::for_batch(&mesh, sites, site), &copy);
+            send_operand(
+                runtime,
+                self.region,
+                site,
+                &Item::ShardBatch { batch: packed.clone(), is_offer: false },
+            );
             runtime.send_confirmation(source, chunk.digest, ConfirmationStatus::Done);
         }
         Verdict::Done
@@ -104,6 +110,7 @@ impl SiteMember {
         arrival: &Arrival,
         held: &[Option<Progress>; 2],
     ) -> bool {
+        self.tables.is_urgent = true;
         let configuration = runtime.get_configuration();
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
         let can_lead =
@@ -130,6 +137,7 @@ impl SiteMember {
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
         let (is_from_site, is_from_root) =
             (sites.contains(header.author), configuration.list_proposers().contains(&header.author));
+        self.tables.is_urgent = true;
         match body {
             RequestBody::Advance { snapshot, task, progress, .. } => {
                 return self.stages.handle_advance(

@@ -42,6 +42,8 @@ pub(crate) enum Topic {
     SignBatch(ZoneId),
     Batch(ZoneId),
     Offer(ZoneId),
+    /// By its digest.
+    ShardBatch(Digest),
     Summarize(ZoneId),
     SignSummary(ZoneId),
     Summary(ZoneId),

@@ -60,9 +60,9 @@ impl Statement for ShardBatch {
 pub struct PackedShardBatch {
     /// [`ShardBatch::header`].
     pub header: ShardHeader,
-    /// The earlier batch of the shard against whose records these are packed.
+    /// The hash of the shard's earlier records, against which these are packed.
     pub reference: Option<ChunkId>,
-    /// [`ShardBatch::pack_records`].
+    /// The result of [`pack_records`].
     pub records: Vec<u8>,
     /// The signatures on the digest of the [`ShardBatch`].
     pub signatures: Signatures,
@@ -144,58 +144,54 @@ impl ShardBatch {
         values.is_none_or(|values| values.len() == field_count)
             && record.ancestry.boots.len() <= MAX_BOOT_COUNT
     }
-
-    /// Encodes the records as their differences from those in `reference`. `nodes` are the devices of the shard.
-    pub fn pack_records(&self, nodes: &[NodeId], field_count: usize, reference: &[Record]) -> Vec<u8> {
-        let (references, reference_templates) =
-            split_references(self.records.iter().map(|record| record.node), reference, field_count);
-        let (mut rows, mut templates) = (Vec::new(), Vec::new());
-        for (record, reference_template) in self.records.iter().zip(&reference_templates) {
-            // Template 0 is that of the device's reference.
-            let (mut row, template) = split_record(record, field_count);
-            let known = [reference_template].into_iter().chain(&templates);
-            row[0] = known.take_while(|other| encode_value(other) != encode_value(&template)).count() as u64;
-            templates.extend((row[0] > templates.len() as u64).then_some(template));
-            rows.push(row);
-        }
-        let has_record =
-            |node: &NodeId| self.records.binary_search_by_key(node, |record| record.node).is_ok();
-        let presence = Vec::from_iter(nodes.iter().map(|node| Vec::from([u64::from(has_record(node))])));
-        let mut bytes = encode_value(&templates);
-        pack_rows(&presence, &alloc::vec![Vec::from([1]); nodes.len()], &mut bytes);
-        pack_rows(&rows, &references, &mut bytes);
-        bytes
-    }
 }
 
-impl PackedShardBatch {
-    /// Reverses [`ShardBatch::pack_records`]. The caller must verify the signatures on the result.
-    pub fn unpack_batch(
-        &self,
-        nodes: &[NodeId],
-        field_count: usize,
-        reference: &[Record],
-    ) -> Option<ShardBatch> {
-        let (templates, mut bytes) = postcard::take_from_bytes::<Vec<Record>>(&self.records).ok()?;
-        templates.iter().all(|template| template.ancestry.boots.len() <= MAX_BOOT_COUNT).then_some(())?;
-        let presence = unpack_rows(alloc::vec![Vec::from([1]); nodes.len()], &mut bytes)?;
-        let mut present =
-            Vec::from_iter(nodes.iter().zip(presence).filter(|(_, row)| row[0] == 1).map(|(node, _)| *node));
-        present.sort_unstable();
-        let (references, reference_templates) =
-            split_references(present.iter().copied(), reference, field_count);
-        let rows = unpack_rows(references, &mut bytes)?;
-        let records =
-            present.into_iter().zip(rows).zip(&reference_templates).map(|((node, row), reference)| {
-                join_record(
-                    node,
-                    &row,
-                    [reference].into_iter().chain(&templates).nth(usize::try_from(row[0]).ok()?)?,
-                )
-            });
-        Some(ShardBatch { header: self.header, records: records.collect::<Option<_>>()? })
-            .filter(|_| bytes.is_empty())
+/// Encodes `records` as their differences from those in `reference`. Both ascend by device, and `nodes` are the devices
+/// of their shard.
+pub fn pack_records(
+    records: &[Record],
+    nodes: &[NodeId],
+    field_count: usize,
+    reference: &[Record],
+) -> Vec<u8> {
+    let (references, reference_templates) =
+        split_references(records.iter().map(|record| record.node), reference, field_count);
+    let (mut rows, mut templates) = (Vec::new(), Vec::new());
+    for (record, reference_template) in records.iter().zip(&reference_templates) {
+        // Template 0 is that of the device's reference.
+        let (mut row, template) = split_record(record, field_count);
+        let (encoded, known) = (encode_value(&template), [reference_template].into_iter().chain(&templates));
+        row[0] = known.take_while(|other| encode_value(other) != encoded).count() as u64;
+        templates.extend((row[0] > templates.len() as u64).then_some(template));
+        rows.push(row);
     }
+    let has_record = |node: &NodeId| records.binary_search_by_key(node, |record| record.node).is_ok();
+    let presence = Vec::from_iter(nodes.iter().map(|node| Vec::from([u64::from(has_record(node))])));
+    let mut bytes = encode_value(&templates);
+    pack_rows(&presence, &alloc::vec![Vec::from([1]); nodes.len()], &mut bytes);
+    pack_rows(&rows, &references, &mut bytes);
+    bytes
+}
+
+/// Reverses [`pack_records`]. The caller must verify the result.
+pub fn unpack_records(
+    bytes: &[u8],
+    nodes: &[NodeId],
+    field_count: usize,
+    reference: &[Record],
+) -> Option<Vec<Record>> {
+    let (templates, mut bytes) = postcard::take_from_bytes::<Vec<Record>>(bytes).ok()?;
+    templates.iter().all(|template| template.ancestry.boots.len() <= MAX_BOOT_COUNT).then_some(())?;
+    let presence = unpack_rows(alloc::vec![Vec::from([1]); nodes.len()], &mut bytes)?;
+    let mut present =
+        Vec::from_iter(nodes.iter().zip(presence).filter(|(_, row)| row[0] == 1).map(|(node, _)| *node));
+    present.sort_unstable();
+    let (references, reference_templates) = split_references(present.iter().copied(), reference, field_count);
+    let rows = unpack_rows(references, &mut bytes).filter(|_| bytes.is_empty())?;
+    let records = present.into_iter().zip(rows).zip(&reference_templates).map(|((node, row), reference)| {
+        join_record(node, &row, [reference].into_iter().chain(&templates).nth(usize::try_from(row[0]).ok()?)?)
+    });
+    records.collect()
 }
 
 #[cfg(test)]
@@ -233,13 +229,12 @@ mod tests {
     /// Asserts that `records` survive, and returns their length in bytes.
     fn measure_round_trip(records: Vec<Record>, reference: &[Record]) -> usize {
         let nodes = Vec::from_iter((0..NODE_COUNT).rev().map(|index| NodeId(index * 3)));
-        let header = ShardHeader { shard: ZoneId(4), leader: NodeId(0), poll: None };
-        let batch = ShardBatch { header, records };
-        let records = batch.pack_records(&nodes, 4, reference);
-        let packed = PackedShardBatch { header, reference: None, records, signatures: Signatures::default() };
-        let unpacked = packed.unpack_batch(&nodes, 4, reference).unwrap();
-        assert_eq!(encode_value(&unpacked), encode_value(&batch));
-        packed.records.len()
+        let bytes = pack_records(&records, &nodes, 4, reference);
+        assert_eq!(
+            encode_value(&unpack_records(&bytes, &nodes, 4, reference).unwrap()),
+            encode_value(&records)
+        );
+        bytes.len()
     }
 
     #[test]

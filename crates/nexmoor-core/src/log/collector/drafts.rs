@@ -9,6 +9,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::FullPoll;
+use super::shards::list_followers;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::batches::{Batches, build_item};
@@ -30,6 +31,9 @@ use crate::wire::{
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
+/// A longer delta goes only to the members that fetch it. The others fetch the decided one after the round.
+const MAX_PUSHED_DELTA_BYTES: usize = 200;
+
 /// A closed batch.
 struct Draft {
     batch: Batch,
@@ -41,6 +45,16 @@ struct Draft {
     /// Whether it repeats a table that the signers hold, and so does not count against their limit.
     is_repeated: bool,
     close_time: Instant,
+    /// The members of another site that have been asked to build its table.
+    followers: Vec<NodeId>,
+}
+
+impl Draft {
+    fn build_request(&self) -> RequestBody {
+        let Batch { round, region, header, .. } = self.batch;
+        let (merged, chunks, unheard) = (self.merged.clone(), self.selection.clone(), self.unheard.clone());
+        RequestBody::SignBatch { round, region, header, merged, chunks, unheard }
+    }
 }
 
 /// The records with a trigger that the latest batch lacks.
@@ -183,12 +197,17 @@ impl Drafts {
         self.latest = None;
     }
 
-    pub fn find_item(&self, mesh: &Mesh, dependency: Dependency) -> Option<Item> {
-        let draft = self.latest.as_ref()?;
+    pub fn find_item(&self, runtime: &Runtime, dependency: Dependency) -> Option<Item> {
+        let (mesh, draft) = (&runtime.environment.mesh, self.latest.as_ref()?);
+        let table = runtime.find_decided_table(self.region).map(|table| &**table);
         match dependency {
-            Dependency::Records(id) => Some(
-                draft.chunks.iter().find(|(other, _)| *other == id)?.1.build_reply(mesh, Some(self.round)),
-            ),
+            Dependency::Records(id) => {
+                Some(draft.chunks.iter().find(|(other, _)| *other == id)?.1.build_reply(
+                    mesh,
+                    Some(self.round),
+                    table,
+                ))
+            }
             Dependency::Batch(digest) if draft.batch.get_digest(mesh) == digest => {
                 Some(draft.certified.as_ref()?.1.clone())
             }
@@ -382,7 +401,9 @@ impl Drafts {
         let batch = Batch { round: self.round, region: self.region, table: table.get_digest(), header };
         self.tables.insert(batch.table);
         let (chunks, selection) = if is_repeated { Default::default() } else { pool.select_chunks() };
-        self.latest = Some(Draft {
+        let followers = list_followers(runtime, self.region);
+        let draft = self.latest.insert(Draft {
+            followers,
             batch,
             merged,
             chunks,
@@ -392,6 +413,11 @@ impl Drafts {
             is_repeated,
             close_time: environment.now,
         });
+        if !draft.followers.is_empty() {
+            let request =
+                runtime.sign_request(batch.get_digest(&runtime.environment.mesh), draft.build_request());
+            runtime.send_item(Audience::Committee, &draft.followers, &request);
+        }
         (self.pending, self.count) = (None, self.count + usize::from(!is_repeated));
         (self.announced_trigger, self.is_awaited) = (RoundTrigger::None, self.trigger > RoundTrigger::None);
         let tables = &mut runtime.store.modify_state().member.tables;
@@ -484,24 +510,20 @@ impl Drafts {
         threshold: Threshold,
     ) -> Option<()> {
         self.report_failed_sites(runtime, sites);
-        let (Draft { batch, merged, selection, unheard, certified, .. }, node) =
-            (self.latest.as_mut()?, runtime.environment.node);
-        let (Batch { round, region, header, .. }, timing) = (*batch, runtime.environment.timing);
+        let (draft, node) = (self.latest.as_mut()?, runtime.environment.node);
+        let (Batch { round, region, .. }, timing) = (draft.batch, runtime.environment.timing);
         let is_other_site =
             |member: &NodeId| sites.0.len() == 1 || sites.find_index(*member) != sites.find_index(node);
-        if certified.is_none() {
-            let build_body = || RequestBody::SignBatch {
-                round,
-                region,
-                header,
-                merged: merged.clone(),
-                chunks: selection.clone(),
-                unheard: unheard.clone(),
-            };
-            let signed = runtime.poll_certificate(Topic::SignBatch(region), threshold, batch, build_body)?;
-            *certified = Some((batch.get_digest(&runtime.environment.mesh), build_item(runtime, &signed)?));
+        let signers = runtime.list_first_signers(&threshold, node);
+        if draft.certified.is_none() {
+            let signed =
+                runtime.poll_certificate(Topic::SignBatch(region), threshold, &draft.batch, || {
+                    draft.build_request()
+                })?;
+            draft.certified =
+                Some((signed.get_digest(&runtime.environment.mesh), build_item(runtime, &signed)?));
         }
-        let ((digest, item), previous) = (certified.clone()?, self.summarizer);
+        let ((digest, item), previous) = (draft.certified.clone()?, self.summarizer);
         // The members of an only site have computed the table, and only the summary's signers need its certificate.
         let members = match &sites.0[..] {
             [site] => runtime.transport.select_signers(
@@ -510,13 +532,17 @@ impl Drafts {
             ),
             _ => sites.list_members(),
         };
+        let build_request = || match item {
+            Item::Batch(certificate, delta)
+                if delta.len() > MAX_PUSHED_DELTA_BYTES && !draft.followers.is_empty() =>
+            {
+                let builders = [&signers[..], &draft.followers].concat();
+                OutboundRequest::new(Audience::Committee, builders, Item::Batch(certificate, Vec::new()))
+            }
+            item => OutboundRequest::new(Audience::Each, members, item),
+        };
         // A member that is cut off gets it when it returns, which is far cheaper than the decided table.
-        runtime
-            .transport
-            .publish_topic(Topic::Batch(region), digest, || {
-                OutboundRequest::new(Audience::Each, members, item)
-            })
-            .cancel_repetitions();
+        runtime.transport.publish_topic(Topic::Batch(region), digest, build_request).cancel_repetitions();
         let slot = runtime.publish_request(
             Topic::Offer(region),
             digest,

@@ -7,12 +7,13 @@ use alloc::vec::Vec;
 use super::Collector;
 use crate::crypto::Digest;
 use crate::log::chunks::{AttestedChunk, compute_record_capacity};
-use crate::log::poll_times::{get_grace_limit, polls_provisional};
+use crate::log::poll_times::{get_shard_grace, polls_provisional};
 use crate::log::pool::VerifiedRecord;
+use crate::manifest::Committee;
 use crate::runtime::Runtime;
 use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
-use crate::wire::{RequestBody, ShardPoll, Threshold};
+use crate::wire::{Item, RequestBody, ShardPoll, Threshold};
 use crate::{Instant, NodeId, ZoneId};
 
 /// The part of a full poll that collecting sites do.
@@ -25,6 +26,32 @@ pub(super) struct Delegation {
     median_time: Option<Instant>,
 }
 
+/// In a region of several shards, returns the first signers of the site that summarizes the batches of this device, if it is
+/// the first leader. They get the operands as those arrive and build the table too, so no delta is on the round's path.
+pub(super) fn list_followers(runtime: &Runtime, region: ZoneId) -> Vec<NodeId> {
+    let (mesh, node, configuration) =
+        (&runtime.environment.mesh, runtime.environment.node, runtime.get_configuration());
+    let sites = configuration.get_sites(mesh, region);
+    let find_leader =
+        |members: Vec<NodeId>| members.into_iter().find(|member| runtime.can_lead(sites, *member));
+    if mesh.get_region_shards(region).len() == 1 || find_leader(sites.list_members()) != Some(node) {
+        return Vec::new();
+    }
+    let mut others = sites.list_computing_members();
+    others.retain(|member| sites.find_index(*member) != sites.find_index(node));
+    let summarizer = find_leader(others).and_then(|leader| Some((leader, sites.find_site(leader)?)));
+    summarizer.map_or_else(Vec::new, |(leader, site)| {
+        runtime.list_first_signers(&Threshold::for_region_value(mesh, site), leader)
+    })
+}
+
+/// Sends an operand of the next batch of `region` to the signers of `site` and to the followers, in one multicast.
+pub(crate) fn send_operand(runtime: &mut Runtime, region: ZoneId, site: &Committee, item: &Item) {
+    let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+    runtime.send_to_signers(&Threshold::for_batch(&mesh, configuration.get_sites(&mesh, region), site), item);
+    runtime.send_item(Audience::Committee, &list_followers(runtime, region), item);
+}
+
 impl Collector {
     /// Returns the shards of the region that have a collecting site of their own.
     pub(super) fn list_shards(&self, runtime: &Runtime) -> BTreeSet<ZoneId> {
@@ -32,9 +59,16 @@ impl Collector {
         shards.iter().copied().filter(|shard| *shard != self.region).collect()
     }
 
-    fn compute_poll_id(&self, runtime: &Runtime, shard: ZoneId) -> Option<Digest> {
-        let key =
-            (runtime.environment.node, self.attempt.round, shard, self.attempt.full_poll.as_ref()?.end.0);
+    /// Returns the id of the poll for the collecting leader `member`. Its successor gets a new one, which lists the records
+    /// that have arrived meanwhile.
+    fn compute_poll_id(&self, runtime: &Runtime, shard: ZoneId, member: NodeId) -> Option<Digest> {
+        let key = (
+            runtime.environment.node,
+            self.attempt.round,
+            shard,
+            self.attempt.full_poll.as_ref()?.end.0,
+            member,
+        );
         Some(Digest::compute("shard poll", &key))
     }
 
@@ -54,8 +88,13 @@ impl Collector {
         for pool in [&mut self.pool, &mut self.deferred] {
             pool.limit_shard(header.shard, capacity * 3 / 4);
         }
-        let id = self.compute_poll_id(runtime, header.shard).map(Digest::to_prefix);
-        if let Some(full_poll) = self.attempt.full_poll.as_mut().filter(|_| header.poll == id) {
+        let mut ids = chunk
+            .site
+            .members
+            .iter()
+            .filter_map(|member| self.compute_poll_id(runtime, header.shard, *member));
+        let is_answer = ids.any(|id| header.poll == Some(id.to_prefix()));
+        if let Some(full_poll) = self.attempt.full_poll.as_mut().filter(|_| is_answer) {
             full_poll.delegation.answered.insert(header.shard);
         }
     }
@@ -98,11 +137,13 @@ impl Collector {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
         let Delegation { shards, answered, .. } = &full_poll.delegation;
         let remaining = full_poll.end - runtime.environment.now;
-        let work_time = remaining + get_grace_limit(&mesh) + self.attempt.transit_time.unwrap_or_default();
+        let work_time =
+            remaining + get_shard_grace(&runtime.environment, self.attempt.transit_time.unwrap_or_default());
         let mut failed = Vec::new();
         for &shard in shards.difference(answered) {
-            let (site, id) =
-                (configuration.get_collecting_site(&mesh, shard), self.compute_poll_id(runtime, shard)?);
+            let site = configuration.get_collecting_site(&mesh, shard);
+            let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
+            let id = self.compute_poll_id(runtime, shard, *reachable.first().or(site.members.first())?)?;
             let is_new =
                 runtime.transport.get_slot(Topic::Collect(shard)).is_none_or(|slot| slot.get_id() != id);
             let body = is_new.then(|| self.build_shard_poll(runtime, shard, full_poll.cycle));
@@ -115,7 +156,6 @@ impl Collector {
                     ..OutboundRequest::new(Audience::Any, site.members.clone(), item)
                 },
             );
-            let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
             if !Threshold::for_region_value(&mesh, site).is_met(&mesh, &reachable)
                 || runtime.transport.has_tried_all(&runtime.environment, Topic::Collect(shard))
             {
@@ -138,9 +178,7 @@ impl Collector {
             median_time.get_or_insert(environment.now);
         }
         let deadline = match *median_time {
-            Some(time) => {
-                time + (time - full_poll.end).max(get_grace_limit(&environment.mesh) + transit_time / 2)
-            }
+            Some(time) => time + (time - full_poll.end).max(get_shard_grace(environment, transit_time)),
             None => full_poll.end + environment.timing.get_round_timeout() / 2,
         };
         awaited_count > 0 && !environment.poll_deadline(Timer::ShardCarry, deadline)

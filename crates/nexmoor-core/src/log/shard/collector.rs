@@ -7,17 +7,23 @@ use alloc::vec::Vec;
 
 use crate::aggregator::{self, Aggregator, Cause, Event, Gather, State};
 use crate::crypto::Digest;
-use crate::log::chunks::{Chunk, compute_record_capacity};
+use crate::log::chunks::{AttestedChunk, Chunk, compute_record_capacity};
 use crate::log::poll_times::PollTimes;
 use crate::log::pool::{RecordPool, VerifiedRecord};
 use crate::log::receipts::Receipts;
+use crate::log::references::Reference;
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{
-    ChunkId, ChunkSelection, InputAge, Record, RecordChunk, RecordVersion, RequestBody, RoundTrigger,
-    ShardBatch, ShardHeader, ShardPoll, Signed,
+    ChunkId, ChunkSelection, InputAge, Record, RecordChunk, RequestBody, RoundTrigger, ShardBatch,
+    ShardHeader, ShardPoll, Signed, pack_records,
 };
 use crate::{Instant, NodeId, Round, ZoneId};
+
+/// Records that pack into more bytes leave during the window, as in the first cycle, so that the last batch is short.
+const MAX_HELD_BYTES: usize = 240;
+/// Only the end of a poll closes a batch while this many wait for their confirmation.
+const MAX_UNCONFIRMED_COUNT: usize = 2;
 
 /// What the collector reads of its device.
 pub(super) struct Context<'a> {
@@ -43,6 +49,8 @@ pub(super) struct Context<'a> {
 pub(super) enum Action {
     SendChunk(Arc<RecordChunk>),
     SendReceipts(Vec<NodeId>, RequestBody),
+    /// Repeats the poll for this round to these devices.
+    RepeatPoll(Round, Vec<NodeId>),
     ArmTimer(Timer, Instant),
 }
 
@@ -54,12 +62,22 @@ pub(super) struct Draft {
     pub close_time: Instant,
 }
 
+/// A certified batch that no storing member has confirmed.
+pub(super) struct Unconfirmed {
+    pub draft: Arc<Draft>,
+    pub chunk: Arc<AttestedChunk>,
+    /// What `chunk` is packed against.
+    pub reference: Arc<Reference>,
+}
+
 /// The latest poll of a storing site.
 pub(super) struct Poll {
     pub id: Digest,
     pub author: NodeId,
     pub round: Round,
-    pub start: Instant,
+    pub times: PollTimes,
+    /// When the awaited devices are polled again.
+    repetition_time: Instant,
     /// The devices that have not answered it, whether it waits for them or not.
     pub unheard: BTreeSet<NodeId>,
 }
@@ -71,17 +89,23 @@ struct Pending {
     times: [Instant; 2],
     /// Whether one cannot wait for the scheduled round.
     is_urgent: bool,
+    /// Whether they exceed [`MAX_HELD_BYTES`].
+    is_large: bool,
 }
 
 pub(super) struct ShardCollector {
     shard: ZoneId,
-    /// The records that no storing site has confirmed.
+    /// The records that are in no certified batch.
     pool: RecordPool,
-    aggregator: Aggregator<NodeId, Draft>,
+    /// When the first of them that the signers lack has arrived.
+    unsent_since: Option<Instant>,
+    aggregator: Aggregator<NodeId, Arc<Draft>>,
+    /// Oldest first.
+    unconfirmed: Vec<Unconfirmed>,
     poll: Option<Poll>,
     pending: Option<Pending>,
-    /// The version of each device's latest confirmed record, and the number of boots that it lists.
-    delivered: BTreeMap<NodeId, (RecordVersion, usize)>,
+    /// Each device's latest record in a certified batch.
+    reference: Arc<Reference>,
     receipts: Receipts,
 }
 
@@ -92,16 +116,31 @@ fn answers_poll(context: &Context<'_>, record: &Record, round: Round) -> bool {
 
 impl ShardCollector {
     pub fn new(shard: ZoneId) -> Self {
-        let (pool, aggregator, delivered, receipts) = Default::default();
-        Self { shard, pool, aggregator, poll: None, pending: None, delivered, receipts }
+        let (pool, aggregator, unconfirmed, reference, receipts) = Default::default();
+        Self {
+            shard,
+            pool,
+            unsent_since: None,
+            aggregator,
+            unconfirmed,
+            poll: None,
+            pending: None,
+            reference,
+            receipts,
+        }
     }
 
-    pub fn get_state(&self) -> &State<Draft> {
-        self.aggregator.get_state()
+    /// Returns the draft that waits for its signers.
+    pub fn get_uncertified_draft(&self) -> Option<&Draft> {
+        if let State::Certifying(draft) = self.aggregator.get_state() { Some(draft) } else { None }
     }
 
-    pub fn get_draft(&self) -> Option<&Draft> {
-        self.aggregator.get_draft()
+    pub fn get_unconfirmed(&self) -> &[Unconfirmed] {
+        &self.unconfirmed
+    }
+
+    pub fn get_reference(&self) -> &Reference {
+        &self.reference
     }
 
     /// Returns the poll that no batch has ended.
@@ -114,7 +153,7 @@ impl ShardCollector {
     }
 
     /// Takes a verified record. Returns false if the storing site has to get it with its signature: a batch cannot hold
-    /// it, a wait would misdate it, or its device repeats a delivered one and may have missed its outcome.
+    /// it, a wait would misdate it, or its device repeats one of an earlier batch and may have missed its outcome.
     pub fn handle_record(
         &mut self,
         context: &Context<'_>,
@@ -126,8 +165,9 @@ impl ShardCollector {
             poll.unheard.remove(&record.node);
             self.aggregator.handle_event(Event::Heard(record.node));
         }
-        let delivered = self.delivered.get(&record.node).filter(|(other, _)| other.boot == version.boot);
-        if delivered.is_some_and(|(other, _)| other.sequence >= version.sequence)
+        let passed =
+            self.reference.find_record(record.node).filter(|other| other.record_version.boot == version.boot);
+        if passed.is_some_and(|other| other.record_version.sequence >= version.sequence)
             || matches!(record.input_age, Some(InputAge::Measured { is_time_checked: false, .. }))
             || !ShardBatch::can_hold_record(record, context.field_count)
             // Of two boots that list neither each other, either may be the current one.
@@ -141,13 +181,15 @@ impl ShardCollector {
         let boot_count = record.ancestry.boots.len();
         let is_urgent = record.trigger > RoundTrigger::Input
             || (!record.is_input_current || boot_count > 0)
-                && delivered.is_none_or(|(_, count)| *count != boot_count);
+                && passed.is_none_or(|other| other.ancestry.boots.len() != boot_count);
         if self.pool.insert_record(&VerifiedRecord::Signed(signed.clone()), false) {
-            let pending = self.pending.get_or_insert(Pending { times: [context.now; 2], is_urgent });
+            self.unsent_since.get_or_insert(context.now);
+            let new = Pending { times: [context.now; 2], is_urgent, is_large: false };
+            let pending = self.pending.get_or_insert(new);
             // Beside an urgent record, the others do not postpone the batch.
             match (pending.is_urgent, is_urgent) {
                 (true, false) => {}
-                (false, true) => *pending = Pending { times: [context.now; 2], is_urgent },
+                (false, true) => *pending = new,
                 _ => pending.times[1] = context.now,
             }
         }
@@ -174,98 +216,138 @@ impl ShardCollector {
         };
         let unheard = BTreeSet::from_iter(context.nodes.iter().copied().filter(is_unheard));
         let awaited = unheard.iter().copied().filter(|node| !request.optional.contains(*node)).collect();
-        let PollTimes { start, earliest_end, deadline } = times;
+        let PollTimes { earliest_end, deadline, overdue_time, .. } = times;
         self.aggregator.handle_event(Event::Opened(Gather { awaited, earliest_end, deadline }));
-        self.poll = Some(Poll { id, author, round: request.round, start, unheard });
+        self.poll =
+            Some(Poll { id, author, round: request.round, times, repetition_time: overdue_time, unheard });
     }
 
-    pub fn handle_certificate(&mut self) {
+    /// Takes the certified draft, which is packed against [`Self::get_reference`].
+    pub fn handle_certificate(&mut self, chunk: Arc<AttestedChunk>) {
+        let State::Certifying(draft) = self.aggregator.get_state() else { return };
+        let next = self.reference.add_records(&chunk.batch.records);
+        self.pool.take_records(|pooled| {
+            next.find_record(pooled.record.node)
+                .is_some_and(|other| other.record_version == pooled.record.record_version)
+        });
+        let reference = core::mem::replace(&mut self.reference, next);
+        self.unconfirmed.push(Unconfirmed { draft: draft.clone(), chunk, reference });
         self.aggregator.handle_event(Event::Certified);
     }
 
-    /// Forgets the records of the draft, which a storing site has confirmed.
-    pub fn handle_confirmation(&mut self) {
-        for record in self.aggregator.get_draft().iter().flat_map(|draft| &draft.batch.records) {
-            self.delivered.insert(record.node, (record.record_version, record.ancestry.boots.len()));
+    /// Stops sending the batch with `digest`, which is confirmed or has expired.
+    pub fn handle_confirmation(&mut self, digest: Digest) {
+        self.unconfirmed.retain(|unconfirmed| unconfirmed.chunk.digest != digest);
+        if self.unconfirmed.is_empty() {
+            self.aggregator.handle_event(Event::Delivered);
         }
-        self.pool.take_records(|pooled| {
-            self.delivered
-                .get(&pooled.record.node)
-                .is_some_and(|(version, _)| *version == pooled.record.record_version)
-        });
-        self.aggregator.handle_event(Event::Delivered);
     }
 
-    /// Gives up the draft, and returns all records, each with whether its device waits for a receipt.
-    pub fn take_records(&mut self) -> Vec<(Arc<Signed<Record>>, bool)> {
+    /// Gives up the draft, and also the unconfirmed batches if `has_site_changed`. Returns the records of both and of the
+    /// pool, each with whether its device waits for a receipt.
+    pub fn take_records(&mut self, has_site_changed: bool) -> Vec<(Arc<Signed<Record>>, bool)> {
         self.aggregator.handle_event(Event::Abandoned);
-        self.pending = None;
-        let to_signed = |record| match record {
-            VerifiedRecord::Signed(signed) => {
-                Some((self.receipts.remove_receipt(signed.content.node), signed))
+        (self.pending, self.unsent_since) = (None, None);
+        let mut records = BTreeMap::new();
+        for Unconfirmed { draft, .. } in self.unconfirmed.extract_if(.., |_| has_site_changed) {
+            let signed = draft.chunks.iter().flat_map(|(_, chunk)| chunk.get_signed_records());
+            records.extend(signed.map(|signed| (signed.content.node, signed.clone())));
+        }
+        for record in self.pool.take_records(|_| true) {
+            if let VerifiedRecord::Signed(signed) = record {
+                records.insert(signed.content.node, signed);
             }
-            VerifiedRecord::Attested(..) => None,
-        };
-        self.pool
-            .take_records(|_| true)
-            .into_iter()
-            .filter_map(to_signed)
-            .map(|(needs_reply, signed)| (signed, needs_reply))
-            .collect()
+        }
+        records.into_iter().map(|(node, signed)| (signed, self.receipts.remove_receipt(node))).collect()
     }
 
-    /// Returns when the pending records need a batch of their own. Readings of the window wait for the poll.
+    /// Returns when the pending records need a batch of their own. Readings of the window wait for the end of the poll,
+    /// unless they are large or that end is overdue.
     fn find_trigger_time(&self, context: &Context<'_>) -> Option<Instant> {
-        let Pending { times: [first, latest], is_urgent } = self.pending?;
-        let time = (latest + context.quiet_time).min(first + context.quiet_time * 4);
-        let is_due = match self.aggregator.get_gather() {
-            Some(gather) => is_urgent && time + context.quiet_time * 2 < gather.earliest_end,
-            None => is_urgent || context.window_start.is_none_or(|start| first < start),
+        let Pending { times: [first, latest], is_urgent, is_large } =
+            self.pending.filter(|_| self.unconfirmed.len() < MAX_UNCONFIRMED_COUNT)?;
+        let time = if is_large {
+            context.now
+        } else {
+            (latest + context.quiet_time).min(first + context.quiet_time * 4)
         };
-        (is_due && !matches!(self.get_state(), State::Delivering(_))).then_some(time)
+        let Some(Poll { times, .. }) = self.get_open_poll() else {
+            return (is_urgent || context.window_start.is_none_or(|start| first < start)).then_some(time);
+        };
+        match (is_urgent || is_large) && time + context.quiet_time < times.earliest_end {
+            true => Some(time),
+            false => Some(times.overdue_time).filter(|overdue_time| first < *overdue_time),
+        }
     }
 
-    fn send_chunks(&mut self, context: &Context<'_>, is_closing: bool, actions: &mut Vec<Action>) {
+    /// Returns when the signers get the records that fill no chunk: after half of the time that is left to the poll, so
+    /// that few are left when it ends.
+    fn find_flush_time(&self) -> Option<Instant> {
+        let (since, poll) = self.unsent_since.zip(self.get_open_poll())?;
+        Some(since + (poll.times.earliest_end - since) / 2)
+    }
+
+    fn send_chunks(&mut self, context: &Context<'_>, is_flushing: bool, actions: &mut Vec<Action>) {
+        let action_count = actions.len();
         loop {
             self.pool.expire_chunks(Round(0), compute_record_capacity(context.nodes.len()) * 3 / 4);
-            let Some(chunk) = self.pool.take_chunk(is_closing) else { return };
+            let Some(chunk) = self.pool.take_chunk(is_flushing) else { break };
             actions.push(Action::SendChunk(chunk));
+        }
+        self.unsent_since.take_if(|_| is_flushing || actions.len() > action_count);
+        if let Some(pending) = self.pending.as_mut().filter(|_| actions.len() > action_count) {
+            let records = Vec::from_iter(self.pool.list_records().cloned());
+            let bytes = pack_records(&records, context.nodes, context.field_count, &self.reference.records);
+            pending.is_large = bytes.len() > MAX_HELD_BYTES;
         }
     }
 
-    fn close_batch(&mut self, context: &Context<'_>, ends_gather: bool) {
+    fn close_batch(&mut self, context: &Context<'_>, ends_gather: bool, actions: &mut Vec<Action>) {
+        self.pending = None;
+        self.send_chunks(context, true, actions);
         let poll = self.poll.as_ref().filter(|_| ends_gather).map(|poll| poll.id.to_prefix());
         let header = ShardHeader { shard: self.shard, leader: context.node, poll };
         let batch = ShardBatch { header, records: self.pool.list_records().cloned().collect() };
         let (chunks, selection) = self.pool.select_chunks();
-        let draft = Draft { batch, chunks, selection, close_time: context.now };
+        let draft = Arc::new(Draft { batch, chunks, selection, close_time: context.now });
         self.aggregator.handle_event(Event::Closed { draft, ends_gather });
-        self.pending = None;
+    }
+
+    /// Polls the awaited devices again once they are overdue, and once more halfway to the deadline.
+    fn repeat_poll(&mut self, now: Instant, actions: &mut Vec<Action>) {
+        let Some((poll, gather)) = self.poll.as_mut().zip(self.aggregator.get_gather()) else { return };
+        if poll.repetition_time <= now {
+            actions.push(Action::RepeatPoll(poll.round, gather.awaited.iter().copied().collect()));
+            let halfway = poll.times.overdue_time + (poll.times.deadline - poll.times.overdue_time) / 2;
+            poll.repetition_time = if now < halfway { halfway } else { Instant::NEVER };
+        }
+        actions.push(Action::ArmTimer(Timer::PollRepetition, poll.repetition_time));
     }
 
     /// Does the work that is due.
     pub fn poll_actions(&mut self, context: &Context<'_>) -> Vec<Action> {
-        let mut actions = Vec::new();
+        let (now, mut actions) = (context.now, Vec::new());
         match self.receipts.find_due_time() {
-            Some(time) if time <= context.now => {
-                let (recipients, body) = self.receipts.take_reply(context.now, context.receipt_interval);
+            Some(time) if time <= now => {
+                let (recipients, body) = self.receipts.take_reply(now, context.receipt_interval);
                 actions.push(Action::SendReceipts(recipients, body));
             }
             time => actions.extend(time.map(|time| Action::ArmTimer(Timer::RecordReceipt, time))),
         }
+        // Further chunks could displace those of the draft at its signers.
+        if self.get_uncertified_draft().is_none() {
+            self.send_chunks(context, self.find_flush_time().is_some_and(|time| time <= now), &mut actions);
+            actions.extend(self.find_flush_time().map(|time| Action::ArmTimer(Timer::ChunkFlush, time)));
+        }
         let is_expected = |node: &NodeId| (context.is_reachable)(*node);
-        match self.aggregator.get_action(context.now, self.find_trigger_time(context), is_expected) {
+        match self.aggregator.get_action(now, self.find_trigger_time(context), is_expected) {
             aggregator::Action::Close(cause) => {
-                self.send_chunks(context, true, &mut actions);
-                self.close_batch(context, cause != Cause::Trigger);
+                self.close_batch(context, cause != Cause::Trigger, &mut actions)
             }
             aggregator::Action::Wait(cause, time) => actions.push(Action::ArmTimer(cause.get_timer(), time)),
             aggregator::Action::Idle => {}
         }
-        // Further chunks could displace those of the draft at its signers.
-        if !matches!(self.get_state(), State::Certifying(_)) {
-            self.send_chunks(context, false, &mut actions);
-        }
+        self.repeat_poll(now, &mut actions);
         actions
     }
 }

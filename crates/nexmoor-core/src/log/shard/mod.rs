@@ -7,11 +7,11 @@ mod collector;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use self::collector::{Action, Context, Draft, ShardCollector};
-use super::chunks::{AttestedChunk, ChunkStore, count_input_fields, verify_record};
+use self::collector::{Action, Context, Draft, ShardCollector, Unconfirmed};
+use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
 use super::poll_times::{PollTimes, polls_provisional};
-use crate::aggregator::State;
+use super::references::count_input_fields;
 use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
@@ -30,9 +30,6 @@ pub(crate) struct ShardMember {
     transit_time: Duration,
     chunks: ChunkStore,
     collector: ShardCollector,
-    /// The latest certified batch, and the delivered one against which the next is packed.
-    certified: Option<Arc<AttestedChunk>>,
-    reference: Option<Arc<AttestedChunk>>,
 }
 
 /// Returns the members of the storing sites of `shard`, in the order in which they lead.
@@ -57,24 +54,26 @@ impl ShardMember {
         let Runtime { environment, transport, .. } = runtime;
         let transit_time =
             transport.estimate_transit_time(environment, environment.mesh.get_zone_nodes(shard));
-        let (chunks, certified, reference) = Default::default();
         Self {
             shard,
             site,
             transit_time,
-            chunks,
+            chunks: ChunkStore::default(),
             collector: ShardCollector::new(shard),
-            certified,
-            reference,
         }
     }
 
+    /// Returns the latest verified record of `node`, which a batch may have passed on already.
     pub fn find_record(&self, node: NodeId) -> Option<&Record> {
-        self.collector.find_record(node)
+        self.collector.find_record(node).or_else(|| self.collector.get_reference().find_record(node))
     }
 
-    pub fn get_site(&self) -> &Committee {
-        &self.site
+    /// Takes the site of the latest configuration. The storing sites accept no certificate of a former one.
+    pub fn follow_site(&mut self, runtime: &mut Runtime, site: &Committee) {
+        if self.site != *site {
+            self.site = site.clone();
+            self.yield_records(runtime, true);
+        }
     }
 
     /// Calls `operation` with the collector and its context.
@@ -192,18 +191,22 @@ impl ShardMember {
         Verdict::Done
     }
 
+    /// Returns a chunk of the draft, or the reference of the oldest unconfirmed batch. That of a later one would let it
+    /// end the poll before the earlier records have arrived.
     pub fn find_item(&self, mesh: &Mesh, dependency: Dependency) -> Option<Item> {
         let Dependency::Records(id) = dependency else { return None };
-        let mut chunks = self.collector.get_draft().into_iter().flat_map(|draft| &draft.chunks);
-        let signed = chunks.find(|(other, _)| *other == id).map(|(_, chunk)| chunk.build_reply(mesh, None));
-        signed
-            .or_else(|| Some(self.reference.as_ref().filter(|chunk| chunk.get_id() == id)?.build_reply(mesh)))
+        let mut chunks = self.collector.get_uncertified_draft().into_iter().flat_map(|draft| &draft.chunks);
+        let signed =
+            chunks.find(|(other, _)| *other == id).map(|(_, chunk)| chunk.build_reply(mesh, None, None));
+        let oldest =
+            self.collector.get_unconfirmed().first().filter(|oldest| oldest.reference.id == Some(id));
+        signed.or_else(|| Some(oldest?.reference.build_reply(mesh, self.shard)))
     }
 
     /// Reminds the devices that the open poll has not heard.
     fn poll_devices(&self, runtime: &mut Runtime) -> Option<()> {
         let poll = self.collector.get_open_poll()?;
-        runtime.environment.poll_deadline(Timer::FullPollStart, poll.start).then_some(())?;
+        runtime.environment.poll_deadline(Timer::FullPollStart, poll.times.start).then_some(())?;
         let slot = runtime.publish_request(
             Topic::Poll(self.shard),
             poll.id,
@@ -217,54 +220,46 @@ impl ShardMember {
 
     /// Has the draft certified. If the site cannot sign, the storing site gets the records with their signatures.
     fn certify_draft(&mut self, runtime: &mut Runtime, threshold: Threshold) {
-        let State::Certifying(Draft { batch, selection, .. }) = self.collector.get_state() else { return };
+        let Some(Draft { batch, selection, .. }) = self.collector.get_uncertified_draft() else { return };
         let (topic, mesh) = (Topic::SignBatch(self.shard), runtime.environment.mesh.clone());
         let build_body =
             || RequestBody::SignShardBatch { header: batch.header, selection: selection.clone() };
         if let Some(batch) = runtime.poll_certificate(topic, threshold, batch, build_body) {
-            self.certified = Some(Arc::new(AttestedChunk::new(
-                &mesh,
-                (batch, self.site.clone()),
-                self.reference.as_deref(),
-            )));
-            self.collector.handle_certificate();
+            let chunk = AttestedChunk::new(&mesh, batch, self.site.clone(), self.collector.get_reference());
+            self.collector.handle_certificate(Arc::new(chunk));
+            runtime.environment.request_pass();
         } else if !self.can_certify(runtime)
             || runtime.transport.get_slot(topic).is_some_and(|slot| slot.is_stuck())
         {
-            self.yield_records(runtime);
+            self.yield_records(runtime, false);
         }
     }
 
-    /// Sends the certified draft until a storing member confirms it, or its cycle has ended.
-    fn deliver_draft(&mut self, runtime: &mut Runtime) {
-        let (State::Delivering(draft), Some(chunk)) = (self.collector.get_state(), &self.certified) else {
-            return;
-        };
-        if find_expired_cycle(&runtime.environment, draft.close_time).is_some() {
-            return drop(self.collector.take_records());
-        }
-        let parents = list_parents(runtime, self.shard);
-        let slot = runtime.transport.publish_topic(Topic::Offer(self.shard), chunk.digest, || {
-            OutboundRequest::new(
-                Audience::Any,
-                parents,
+    /// Sends each certified batch until a storing member confirms it, or its cycle has ended.
+    fn deliver_batches(&mut self, runtime: &mut Runtime) {
+        let mut finished = Vec::new();
+        for Unconfirmed { draft, chunk, .. } in self.collector.get_unconfirmed() {
+            let (parents, item) = (
+                list_parents(runtime, self.shard),
                 Item::ShardBatch { batch: chunk.packed.clone(), is_offer: true },
-            )
-        });
-        if slot.is_finished() {
-            let is_larger = |held: &Arc<AttestedChunk>| chunk.batch.records.len() > held.batch.records.len();
-            if chunk.is_reference(&runtime.environment.mesh) || self.reference.as_ref().is_none_or(is_larger)
+            );
+            let build_request = || OutboundRequest::new(Audience::Any, parents, item);
+            if find_expired_cycle(&runtime.environment, draft.close_time).is_some()
+                || runtime
+                    .transport
+                    .publish_topic(Topic::ShardBatch(chunk.digest), chunk.digest, build_request)
+                    .is_finished()
             {
-                self.reference = Some(chunk.clone());
+                finished.push(chunk.digest);
+                runtime.environment.request_pass();
             }
-            self.collector.handle_confirmation();
-            runtime.environment.request_pass();
         }
+        finished.into_iter().for_each(|digest| self.collector.handle_confirmation(digest));
     }
 
-    /// Sends all records to the storing site with their signatures.
-    pub fn yield_records(&mut self, runtime: &mut Runtime) {
-        for (record, needs_reply) in self.collector.take_records() {
+    /// Sends the records that no batch will deliver to the storing site, with their signatures.
+    fn yield_records(&mut self, runtime: &mut Runtime, has_site_changed: bool) {
+        for (record, needs_reply) in self.collector.take_records(has_site_changed) {
             forward_record(runtime, &list_parents(runtime, self.shard), record, needs_reply);
         }
     }
@@ -282,11 +277,15 @@ impl ShardMember {
                     let reply = runtime.sign_request(Default::default(), body);
                     runtime.send_item(Audience::Each, &recipients, &reply);
                 }
+                Action::RepeatPoll(round, nodes) => {
+                    let poll = runtime.sign_request(Default::default(), RequestBody::Poll { round });
+                    runtime.transport.send_spare_copy(&runtime.environment, &nodes, &poll);
+                }
                 Action::ArmTimer(timer, time) => _ = runtime.environment.poll_deadline(timer, time),
             }
         }
         self.poll_devices(runtime);
         self.certify_draft(runtime, threshold);
-        self.deliver_draft(runtime);
+        self.deliver_batches(runtime);
     }
 }

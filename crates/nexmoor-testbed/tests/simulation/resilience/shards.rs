@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use nexmoor_core::wire::{Item, PackedShardBatch, Reading, ShardBatch, ShardHeader};
+use nexmoor_core::wire::{Item, PackedShardBatch, Reading, ShardBatch, ShardHeader, pack_records};
 use nexmoor_core::{NodeId, ZoneId};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
@@ -142,7 +142,7 @@ fn only_three_members_of_its_own_collecting_site_can_forge_a_record_of_a_shard()
         let forged = Arc::new(PackedShardBatch {
             header,
             reference: None,
-            records: batch.pack_records(nodes, 1, &[]),
+            records: pack_records(&batch.records, nodes, 1, &[]),
             signatures,
         });
         edit_items(&mut simulation, move |item| {

@@ -86,7 +86,9 @@ fn a_record_of_an_earlier_boot_does_not_delay_an_emptied_device() {
     acknowledge_input(&mut simulation, client, 3.0);
     simulation.run_for(10.0);
     // The leader has no table yet that would refuse the delayed record.
-    crate::schedules::drop_items_if_sent(&mut simulation, |item| matches!(item, Item::Table(..)));
+    crate::schedules::drop_items_if_sent(&mut simulation, |item| {
+        matches!(item, Item::Table(..) | Item::TableDelta(..))
+    });
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[leader, client], 0.5);
     simulation.run_for(5.0);
     edit_items(&mut simulation, move |item| {

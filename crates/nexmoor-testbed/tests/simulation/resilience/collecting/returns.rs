@@ -104,7 +104,7 @@ fn a_roll_call_polls_a_device_whose_record_a_late_table_refuses() {
         {
             *record = first_record.get().unwrap().clone();
         }
-        !matches!(item, Item::Table(..) | Item::Batch(..))
+        !matches!(item, Item::Table(..) | Item::TableDelta(..) | Item::Batch(..))
     });
     simulation.run_until(PERIOD_S + 4.0);
     crate::schedules::clear_edits(&mut simulation);
