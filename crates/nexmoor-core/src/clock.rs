@@ -10,10 +10,11 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::manifest::Committee;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Proposal, RequestBody};
 use crate::{Instant, Mesh, NodeId, ZoneId};
 
@@ -254,7 +255,7 @@ impl Clock {
         if header.statement != self.nonce && runtime.get_configuration().has_member(header.author) {
             return runtime.environment.request_clock_poll();
         }
-        let Runtime { environment, transport, .. } = runtime;
+        let Runtime { environment, rpc, .. } = runtime;
         if let Some(poll) = &mut self.poll
             && self.nonce == header.statement
             && poll.committee.contains(header.author)
@@ -263,10 +264,7 @@ impl Clock {
                 estimate_offset_us(environment, unix_ds, poll.start, environment.get_mesh_offset_us())
         {
             poll.offsets_us.entry(header.author).or_insert(offset_us);
-            transport
-                .get_slot(Topic::Clock)
-                .into_iter()
-                .for_each(|slot| slot.remove_recipient(header.author));
+            rpc.get_call(Topic::Clock).into_iter().for_each(|call| call.remove_recipient(header.author));
         }
     }
 
@@ -336,16 +334,19 @@ impl Clock {
         let Some(poll) = &mut self.poll else { return };
         poll.has_doubt |= has_doubt || self.reference.is_some();
         let (timeout, is_for_site) = (runtime.environment.timing.get_phase_timeout(), poll.is_for_site);
-        let slot = runtime.publish_request(
+        let call = runtime.publish_request(
             Topic::Clock,
             self.nonce,
             || RequestBody::ReadClock { is_for_site },
             |item| OutboundRequest {
-                response_time: if is_for_site { timeout / 2 } else { Duration::ZERO },
+                policy: RetryPolicy {
+                    response_time: if is_for_site { timeout / 2 } else { Duration::ZERO },
+                    ..RetryPolicy::DEFAULT
+                },
                 ..OutboundRequest::new(Audience::Each, poll.committee.members.clone(), item)
             },
         );
-        let is_final = slot.is_finished()
+        let is_final = call.is_finished()
             || runtime.environment.poll_deadline(Timer::ClockPollTimeout, poll.start + timeout * 2);
         let preferred_us =
             if is_for_site { self.local_offset_us } else { Self::find_tie_breaker_us(runtime) };

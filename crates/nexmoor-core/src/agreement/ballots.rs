@@ -7,8 +7,8 @@ use super::acceptor::{binds_wrong_cycle, verify_lock};
 use super::proposer::{Context, Event, Proposer};
 use crate::crypto::Digest;
 use crate::manifest::PathSearch;
+use crate::rpc::Topic;
 use crate::runtime::Runtime;
-use crate::transport::Topic;
 use crate::wire::{Ballot, Certificate, Certified, Justification, RequestBody, Threshold};
 use crate::{Instant, NodeId};
 
@@ -18,11 +18,11 @@ const CANDIDATE_TIMEOUT_COUNT: u32 = 3;
 /// Returns whether this device still asks for votes on the ballot `statement`. A member also refuses a delayed request of a
 /// view that the proposer has left, and then states the proposer's own current view, which must not end that one.
 pub(crate) fn is_current_ballot(runtime: &mut Runtime, statement: Digest) -> bool {
-    runtime.transport.get_slot(Topic::Ballot).is_some_and(|slot| slot.get_id() == statement)
+    runtime.rpc.get_call(Topic::Ballot).is_some_and(|call| call.get_id() == statement)
 }
 
 fn count_timeouts(runtime: &mut Runtime) -> Option<u32> {
-    runtime.transport.get_slot(Topic::Ballot).map(|slot| slot.get_timeout_count())
+    runtime.rpc.get_call(Topic::Ballot).map(|call| call.get_timeout_count())
 }
 
 /// Returns whether the council will not prepare the candidate, or has not after several timeouts, so that a newer one

@@ -6,9 +6,9 @@
 use alloc::collections::BTreeSet;
 
 use crate::manifest::Committee;
+use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::timer::Timer;
-use crate::transport::Topic;
 use crate::wire::{Ballot, Certified, ConfirmationStatus, RequestBody, Statement, Threshold};
 use crate::{Instant, NodeId, Round};
 
@@ -97,11 +97,9 @@ impl Countersigner {
             &ballot,
             build_body,
         );
-        if let Some(slot) =
-            runtime.transport.get_slot(Topic::Countersign(index)).filter(|slot| slot.is_stuck())
-        {
+        if let Some(call) = runtime.rpc.get_call(Topic::Countersign(index)).filter(|call| call.is_stuck()) {
             self.skipped_count = index + 1;
-            self.silent.extend(slot.get_pending_recipients().iter().filter(|_| slot.get_timeout_count() > 0));
+            self.silent.extend(call.get_pending_recipients().iter().filter(|_| call.get_timeout_count() > 0));
             runtime.environment.request_pass();
         }
         Some((certified?, council))

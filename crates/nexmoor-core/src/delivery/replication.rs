@@ -10,10 +10,11 @@ use super::placement::{COPY_COUNT, list_holders, list_replicas};
 use super::{Deliveries, Event, Replica, SignedReport, get_key_prefix};
 use crate::archive::{CHUNK_BYTES, get_chunk_interval, poll_pause};
 use crate::crypto::{Digest, encode_value};
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Confirmation, ConfirmationStatus, Item};
 use crate::{Instant, Mesh, NodeId};
 
@@ -76,7 +77,7 @@ impl Transfer {
             return false;
         }
         let configuration = runtime.get_configuration();
-        let Runtime { environment, transport, .. } = runtime;
+        let Runtime { environment, transport, rpc, .. } = runtime;
         let (mesh, mut is_pending) = (&environment.mesh, false);
         for (index, mut replicas) in
             list_replicas(mesh, &configuration, environment.node).into_iter().enumerate()
@@ -86,14 +87,17 @@ impl Transfer {
                 continue;
             }
             replicas.rotate_left((environment.node.to_index() + self.pause_count) % replica_count);
-            let slot = transport.publish_topic(topic, self.id, || OutboundRequest {
-                response_time: environment.timing.get_local_timeout() + get_spread_time(mesh) / 4,
+            let call = rpc.publish_topic(topic, self.id, || OutboundRequest {
+                policy: RetryPolicy {
+                    response_time: environment.timing.get_local_timeout() + get_spread_time(mesh) / 4,
+                    ..RetryPolicy::DEFAULT
+                },
                 ..OutboundRequest::new(Audience::Any, replicas, Item::DeliveryReports(self.reports.clone()))
             });
-            self.is_stored[index] = slot.is_finished();
+            self.is_stored[index] = call.is_finished();
             is_pending |= !self.is_stored[index]
                 && self.pause_count <= replica_count
-                && !transport.has_tried_all(environment, topic);
+                && !call.has_tried_all(|node| transport.is_reachable(environment, node));
         }
         !is_pending && (self.is_stored.contains(&true) || mesh.get_node_count() == 1)
     }

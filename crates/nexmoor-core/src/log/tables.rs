@@ -4,9 +4,10 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{Runtime, Verdict};
 use crate::table::Table;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Dependency, Item};
 use crate::{Mesh, Round, ZoneId};
 
@@ -98,10 +99,10 @@ impl TableFetcher {
             return;
         }
         let decision = runtime.describe_lacking_decision();
-        let Runtime { environment, transport, store, .. } = runtime;
+        let Runtime { environment, rpc, store, .. } = runtime;
         let (mesh, node) = (&environment.mesh, environment.node);
         for (digest, _) in &self.lacking {
-            transport.publish_topic(Topic::FetchTable(*digest), *digest, || {
+            rpc.publish_topic(Topic::FetchTable(*digest), *digest, || {
                 let mut holders = Vec::new();
                 for (_, configuration) in store.get_state().member.chain.list_configurations(mesh) {
                     let sites = configuration.get_sites(mesh, self.region);
@@ -115,7 +116,10 @@ impl TableFetcher {
                     base.map_or(Dependency::Table(*digest), |base| Dependency::TableDelta(*digest, base));
                 let request = Item::Fetch(Vec::from([decision, table]));
                 let response_time = environment.timing.get_local_timeout();
-                OutboundRequest { response_time, ..OutboundRequest::new(Audience::Any, holders, request) }
+                OutboundRequest {
+                    policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
+                    ..OutboundRequest::new(Audience::Any, holders, request)
+                }
             });
         }
     }

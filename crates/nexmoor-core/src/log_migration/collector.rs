@@ -13,8 +13,9 @@ use super::publish_request;
 use super::selection::{Inheritance, ReportSet};
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::rpc::{Call, Topic};
 use crate::runtime::{Runtime, Verdict};
-use crate::transport::{Audience, Slot, Topic};
+use crate::transport::Audience;
 use crate::wire::{
     Ballot, Certificate, Checkpoint, CheckpointId, DerivationPlan, LogMigrationRequest, NodeSet, Report,
     Signed,
@@ -147,7 +148,7 @@ impl ReportCollector {
     }
 }
 
-fn request_report(runtime: &mut Runtime, node: NodeId, ballots: Vec<Arc<Certificate<Ballot>>>) -> &mut Slot {
+fn request_report(runtime: &mut Runtime, node: NodeId, ballots: Vec<Arc<Certificate<Ballot>>>) -> &mut Call {
     let request = LogMigrationRequest::Report { ballots };
     let id = Digest::compute("report request", &request);
     publish_request(runtime, Topic::Report(node), id, Audience::Each, request, Vec::from([node]))

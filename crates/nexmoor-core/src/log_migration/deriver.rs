@@ -10,8 +10,9 @@ use alloc::vec::Vec;
 use super::derivation::{derive_table, is_plan_bounded};
 use super::publish_request;
 use crate::crypto::Digest;
+use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::transport::{Audience, Topic};
+use crate::transport::Audience;
 use crate::wire::{
     CarriedTable, ConfirmationStatus, Derivation, DerivationRequest, EncodedCarriedTable, Item,
     LogMigrationReply, LogMigrationRequest, RequestBody, Signed, Statement, Threshold,

@@ -12,10 +12,11 @@ use super::selection::Inheritance;
 use crate::Instant;
 use crate::agreement::{Proposer, ProposerEvent, poll_decision};
 use crate::crypto::Digest;
+use crate::rpc::Topic;
 use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, Topic};
+use crate::transport::Audience;
 use crate::wire::{
     DerivationCertificate, DerivationPlan, DerivationRequest, Item, Justification, LogMigration,
     LogMigrationRequest, Signed,

@@ -28,8 +28,9 @@ pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::rpc::{Call, OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::transport::{Audience, OutboundRequest, Slot, Topic};
+use crate::transport::Audience;
 use crate::wire::{Ballot, Certificate, Item, LogMigrationReply, LogMigrationRequest, RequestBody};
 
 /// Keeps `request` published under `topic` in this pass.
@@ -40,7 +41,7 @@ fn publish_request(
     audience: Audience,
     request: LogMigrationRequest,
     recipients: Vec<NodeId>,
-) -> &mut Slot {
+) -> &mut Call {
     let timing = runtime.environment.timing;
     // A whole table may have to cross the mesh.
     let response_time =
@@ -51,9 +52,7 @@ fn publish_request(
         id,
         || RequestBody::LogMigration(request),
         |item| OutboundRequest {
-            response_time,
-            work_time,
-            failover_time,
+            policy: RetryPolicy { response_time, work_time, failover_time, ..RetryPolicy::DEFAULT },
             ..OutboundRequest::new(audience, recipients, item)
         },
     )

@@ -10,9 +10,10 @@ use crate::crypto::Digest;
 use crate::founding::{
     CouncilDisks, DiskPoll, DiskReport, LogIdentity, Merge, SignedStart, SubmitStartError,
 };
+use crate::rpc::{OutboundRequest, Topic};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Message, RequestBody};
 use crate::{AgentConfig, Instant, LogId, Round};
 

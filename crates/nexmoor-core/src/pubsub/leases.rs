@@ -8,7 +8,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use super::{MAX_LEASE_COUNT, MAX_TAG_COUNT, SubscriptionState};
-use crate::transport::Topic;
+use crate::rpc::Topic;
 use crate::wire::PubsubMessage;
 use crate::{Instant, NodeId};
 

@@ -15,10 +15,11 @@ use super::{
 };
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
+use crate::rpc::{OutboundRequest, RetryPolicy};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest};
+use crate::transport::Audience;
 use crate::wire::{Item, PubsubBody, PubsubMessage};
 use crate::{Instant, NodeId, Version};
 
@@ -245,7 +246,7 @@ impl Publisher {
     pub(super) fn advance_leases(&mut self, runtime: &mut Runtime) {
         let (Some(incarnation), now) = (self.incarnation, runtime.environment.now) else { return };
         self.leases.entries.retain(|lease| {
-            let slot = lease.topic.and_then(|topic| runtime.transport.get_slot(topic));
+            let slot = lease.topic.and_then(|topic| runtime.rpc.get_call(topic));
             slot.is_none_or(|slot| slot.get_timeout_count() + u32::from(slot.is_due(now)) < MAX_TIMEOUT_COUNT)
                 && !runtime.environment.poll_deadline(Timer::LeaseExpiry, lease.start + LEASE_DURATION)
         });
@@ -268,17 +269,19 @@ impl Publisher {
             if let (Some(topic), Some(TagSlot { item: Some(item), last_sent, .. })) =
                 (lease.topic, self.slots.get(&lease.tag))
             {
-                let slot = runtime.transport.publish_topic(topic, Digest::default(), || OutboundRequest {
-                    response_time,
+                let slot = runtime.rpc.publish_topic(topic, Digest::default(), || OutboundRequest {
+                    policy: RetryPolicy { response_time, is_paced: true, ..RetryPolicy::LEASE },
                     ..OutboundRequest::new(Audience::Each, [lease.subscriber].into(), item.clone())
                 });
-                slot.replace_repetition(item, if *last_sent == now { now } else { self.value_release });
+                if *last_sent == now {
+                    slot.supply_repetition(item);
+                }
             }
         }
     }
 }
 
 fn is_overdue(runtime: &mut Runtime, lease: &Lease) -> bool {
-    let slot = lease.topic.and_then(|topic| runtime.transport.get_slot(topic));
+    let slot = lease.topic.and_then(|topic| runtime.rpc.get_call(topic));
     slot.is_some_and(|slot| slot.is_due(runtime.environment.now))
 }

@@ -15,10 +15,11 @@ use super::{
 };
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{PubsubBody, PubsubMessage, Stamp};
 use crate::{Event, Instant, Manifest, NodeId, Version};
 
@@ -111,7 +112,7 @@ impl Subscription {
             send_acknowledgment(runtime, boot, key, stamp, Some(self.get_held_sequence(stamp)));
         }
         let Some((_, topic)) = self.request else { return };
-        let slot = runtime.transport.publish_topic(topic, Digest::default(), || {
+        let slot = runtime.rpc.publish_topic(topic, Digest::default(), || {
             let reply_stamp = self.session.map(|session| session.reply_stamp);
             let held_sequence = reply_stamp.map_or(0, |stamp| self.get_held_sequence(stamp));
             let body = PubsubBody::LeaseRequest { reply_stamp, held_sequence };
@@ -119,9 +120,8 @@ impl Subscription {
             // The publisher paces its replies, so this one waits behind those to other requests.
             let response_time = runtime.environment.timing.get_timeout(0);
             OutboundRequest {
-                response_time,
-                // No link report may announce the publisher's return, and this rate is below that of an active lease.
-                max_backoff: RENEWAL_INTERVAL,
+                // This rate is below that of an active lease.
+                policy: RetryPolicy { response_time, max_backoff: RENEWAL_INTERVAL, ..RetryPolicy::LEASE },
                 ..OutboundRequest::new(Audience::Each, [*publisher].into(), item)
             }
         });

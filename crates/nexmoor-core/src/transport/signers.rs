@@ -9,15 +9,13 @@ use alloc::vec::Vec;
 
 use crate::NodeId;
 use crate::crypto::Digest;
-use crate::wire::{Item, Vote};
+use crate::wire::Item;
 
 /// The most entries of each list in [`SignerLog`].
 const MAX_ENTRY_COUNT: usize = 256;
-/// The most early votes from one source, so that it cannot displace those of the others.
-const MAX_VOTES_PER_SOURCE: usize = 16;
 
 /// Returns the shortest prefix of `candidates` with which `signers` satisfy `is_met`, or all of `candidates`.
-pub(super) fn complete_signers(
+pub(crate) fn complete_signers(
     signers: &[NodeId],
     candidates: &[NodeId],
     is_met: impl Fn(&[NodeId]) -> bool,
@@ -40,8 +38,6 @@ fn compute_operand_key(item: &Item) -> u64 {
 /// The recent traffic between signers that no request has caused.
 #[derive(Default)]
 pub(super) struct SignerLog {
-    /// Unverified votes that have arrived before their statement was published, each with its source.
-    early_votes: VecDeque<(NodeId, Vote)>,
     /// The leaders and statements of this device's eager votes.
     eager_votes: VecDeque<(NodeId, Digest)>,
     /// The operands that have arrived in a multicast to the first signers.
@@ -49,19 +45,6 @@ pub(super) struct SignerLog {
 }
 
 impl SignerLog {
-    pub fn insert_early_vote(&mut self, source: NodeId, vote: &Vote) {
-        let is_same_source = |(other, _): &(NodeId, Vote)| *other == source;
-        if self.early_votes.iter().filter(|entry| is_same_source(entry)).count() >= MAX_VOTES_PER_SOURCE {
-            self.early_votes.remove(self.early_votes.iter().position(is_same_source).unwrap_or(0));
-        }
-        push_bounded(&mut self.early_votes, (source, vote.clone()));
-    }
-
-    /// Returns the early votes on `statement`. They stay, since a leader may return to a statement that it has left.
-    pub fn list_early_votes(&self, statement: Digest) -> impl Iterator<Item = &Vote> {
-        self.early_votes.iter().map(|(_, vote)| vote).filter(move |vote| vote.is_for_statement(statement))
-    }
-
     /// Records an eager vote on `statement` for `leader`, and returns whether it is the first.
     pub fn insert_eager_vote(&mut self, leader: NodeId, statement: Digest) -> bool {
         let is_new = !self.eager_votes.contains(&(leader, statement));

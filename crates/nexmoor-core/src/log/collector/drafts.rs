@@ -20,11 +20,12 @@ use crate::log::rank::{find_full_poll_cycle, is_current_full_poll};
 use crate::log::time_checks::is_batch_signable;
 use crate::manifest::{Committee, Sites};
 use crate::pipeline::has_quorum;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::table::{Entry, Table, TableStore};
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{
     Batch, BatchHeader, ChunkId, ChunkSelection, Dependency, Item, NodeSet, Notice, RequestBody,
     RoundTrigger, Statement, Threshold,
@@ -431,7 +432,7 @@ impl Drafts {
         let is_refused = |draft: &mut Draft| {
             !draft.is_repeated
                 && draft.certified.is_none()
-                && runtime.transport.is_refused(&runtime.environment, Topic::SignBatch(self.region))
+                && runtime.is_call_refused(Topic::SignBatch(self.region))
         };
         let has_refusal = self.latest.take_if(is_refused).is_some();
         if has_refusal {
@@ -473,9 +474,8 @@ impl Drafts {
             return;
         }
         let Runtime { environment, transport, .. } = &*runtime;
-        // Until this round's first offer, the slot is that of the previous round.
-        let is_refused =
-            self.summarizer.is_some() && transport.has_tried_all(environment, Topic::Offer(self.region));
+        // Until this round's first offer, the call is that of the previous round.
+        let is_refused = self.summarizer.is_some() && runtime.has_tried_all(Topic::Offer(self.region));
         let is_suspect = |member| {
             !transport.is_reachable(environment, member)
                 || (is_refused && sites.find_index(member) != sites.find_index(environment.node))
@@ -542,8 +542,8 @@ impl Drafts {
             item => OutboundRequest::new(Audience::Each, members, item),
         };
         // A member that is cut off gets it when it returns, which is far cheaper than the decided table.
-        runtime.transport.publish_topic(Topic::Batch(region), digest, build_request).cancel_repetitions();
-        let slot = runtime.publish_request(
+        runtime.rpc.publish_topic(Topic::Batch(region), digest, build_request).record_completion();
+        let call = runtime.publish_request(
             Topic::Offer(region),
             digest,
             || RequestBody::Offer { round, region },
@@ -553,14 +553,17 @@ impl Drafts {
                 members.sort_by_key(|member| *member != previous.unwrap_or(node));
                 let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
                 OutboundRequest {
-                    work_time,
-                    failover_time,
-                    avoids_detours: true,
+                    policy: RetryPolicy {
+                        work_time,
+                        failover_time,
+                        avoids_detours: true,
+                        ..RetryPolicy::DEFAULT
+                    },
                     ..OutboundRequest::new(Audience::Any, members, item)
                 }
             },
         );
-        self.summarizer = slot.get_target().or(previous);
+        self.summarizer = call.get_target().or(previous);
         Some(())
     }
 }

@@ -8,10 +8,11 @@ use super::shards::Delegation;
 use crate::log::poll_times::{compute_lead, compute_remaining_time, get_grace_limit, polls_provisional};
 use crate::log::rank::find_ended_cycle;
 use crate::manifest::Sites;
+use crate::rpc::{OutboundRequest, ProbeTarget, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::table::TableStore;
 use crate::time::Duration;
-use crate::transport::{Audience, OutboundRequest, ProbeTarget, Topic};
+use crate::transport::Audience;
 use crate::wire::RequestBody;
 use crate::{Mesh, NodeId};
 use alloc::collections::BTreeSet;
@@ -170,28 +171,31 @@ impl Collector {
                     })
                     .collect()
             };
-            let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
+            let has_missing = membership.is_none_or(|membership| !membership.missing.is_empty());
+            let policy = RetryPolicy {
+                quiet_time: self.attempt.transit_time.unwrap_or_default() / 2,
+                // The rest of the absent devices are polled when a link to them is reported to work again.
+                max_repetition_count: if has_missing { u32::MAX } else { 1 },
+                ..RetryPolicy::DEFAULT
+            };
             let full_poll = self.attempt.full_poll.as_ref().filter(|_| is_open);
             // A table that arrives after the poll may refuse records, whose devices are then polled again.
             let get_key = |full_poll: &FullPoll| {
                 (full_poll.first_cycle, self.attempt.is_checked, full_poll.delegation.shards.len())
             };
             let id = Digest::compute("poll", &(round, full_poll.map(get_key)));
-            let slot = runtime.publish_request(
+            let call = runtime.publish_request(
                 Topic::Poll(self.region),
                 id,
                 || RequestBody::Poll { round },
-                |item| OutboundRequest::new(Audience::Each, list_awaited(), item),
+                |item| OutboundRequest {
+                    policy,
+                    ..OutboundRequest::new(Audience::Each, list_awaited(), item)
+                },
             );
             // While records arrive, the others may be in a queue.
             if is_open {
-                slot.delay_timeout(quiet_end);
-            }
-            // The rest of the absent devices are polled when a link to them is reported to work again.
-            if membership.is_some_and(|membership| membership.missing.is_empty())
-                && slot.get_timeout_count() > 0
-            {
-                slot.cancel_repetitions();
+                call.record_progress(self.attempt.last_arrival);
             }
         }
     }
@@ -244,9 +248,9 @@ impl Collector {
         }
         // Otherwise a second round would take far longer than a repeated poll. A finished poll has no further timeout.
         let is_repeated = runtime
-            .transport
-            .get_slot(Topic::Poll(self.region))
-            .is_some_and(|slot| slot.is_finished() || slot.get_timeout_count() >= POLL_TIMEOUT_COUNT);
+            .rpc
+            .get_call(Topic::Poll(self.region))
+            .is_some_and(|call| call.is_finished() || call.get_timeout_count() >= POLL_TIMEOUT_COUNT);
         Some(
             !has_awaited
                 || (runtime.environment.poll_deadline(Timer::FullPollTimeout, deadline) && is_repeated),

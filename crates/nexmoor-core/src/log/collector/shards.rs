@@ -10,9 +10,10 @@ use crate::log::chunks::{AttestedChunk, compute_record_capacity};
 use crate::log::poll_times::{get_shard_grace, polls_provisional};
 use crate::log::pool::VerifiedRecord;
 use crate::manifest::Committee;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Item, RequestBody, ShardPoll, Threshold};
 use crate::{Instant, NodeId, ZoneId};
 
@@ -144,20 +145,19 @@ impl Collector {
             let site = configuration.get_collecting_site(&mesh, shard);
             let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
             let id = self.compute_poll_id(runtime, shard, *reachable.first().or(site.members.first())?)?;
-            let is_new =
-                runtime.transport.get_slot(Topic::Collect(shard)).is_none_or(|slot| slot.get_id() != id);
+            let is_new = runtime.rpc.get_call(Topic::Collect(shard)).is_none_or(|call| call.get_id() != id);
             let body = is_new.then(|| self.build_shard_poll(runtime, shard, full_poll.cycle));
             runtime.publish_request(
                 Topic::Collect(shard),
                 id,
                 || body.map_or(RequestBody::Probe, RequestBody::PollShard),
                 |item| OutboundRequest {
-                    work_time,
+                    policy: RetryPolicy { work_time, ..RetryPolicy::DEFAULT },
                     ..OutboundRequest::new(Audience::Any, site.members.clone(), item)
                 },
             );
             if !Threshold::for_region_value(&mesh, site).is_met(&mesh, &reachable)
-                || runtime.transport.has_tried_all(&runtime.environment, Topic::Collect(shard))
+                || runtime.has_tried_all(Topic::Collect(shard))
             {
                 failed.push(shard);
             }

@@ -13,10 +13,11 @@ use super::find_expired_cycle;
 use super::poll_times::{PollTimes, polls_provisional};
 use super::references::count_input_fields;
 use crate::manifest::Committee;
+use crate::rpc::{OutboundRequest, Topic};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{
     ChunkSelection, ConfirmationStatus, Dependency, Item, Record, RecordChunk, RequestBody, ShardBatch,
     ShardHeader, ShardPoll, Signed, Statement, Threshold,
@@ -207,14 +208,14 @@ impl ShardMember {
     fn poll_devices(&self, runtime: &mut Runtime) -> Option<()> {
         let poll = self.collector.get_open_poll()?;
         runtime.environment.poll_deadline(Timer::FullPollStart, poll.times.start).then_some(())?;
-        let slot = runtime.publish_request(
+        let call = runtime.publish_request(
             Topic::Poll(self.shard),
             poll.id,
             || RequestBody::Poll { round: poll.round },
             |item| OutboundRequest::new(Audience::Each, poll.unheard.iter().copied().collect(), item),
         );
-        let heard = slot.get_pending_recipients().iter().copied().filter(|node| !poll.unheard.contains(node));
-        Vec::from_iter(heard).into_iter().for_each(|node| slot.remove_recipient(node));
+        let heard = call.get_pending_recipients().iter().copied().filter(|node| !poll.unheard.contains(node));
+        Vec::from_iter(heard).into_iter().for_each(|node| call.remove_recipient(node));
         Some(())
     }
 
@@ -229,7 +230,7 @@ impl ShardMember {
             self.collector.handle_certificate(Arc::new(chunk));
             runtime.environment.request_pass();
         } else if !self.can_certify(runtime)
-            || runtime.transport.get_slot(topic).is_some_and(|slot| slot.is_stuck())
+            || runtime.rpc.get_call(topic).is_some_and(|call| call.is_stuck())
         {
             self.yield_records(runtime, false);
         }
@@ -246,7 +247,7 @@ impl ShardMember {
             let build_request = || OutboundRequest::new(Audience::Any, parents, item);
             if find_expired_cycle(&runtime.environment, draft.close_time).is_some()
                 || runtime
-                    .transport
+                    .rpc
                     .publish_topic(Topic::ShardBatch(chunk.digest), chunk.digest, build_request)
                     .is_finished()
             {

@@ -13,11 +13,12 @@ use super::placement::find_host;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::pipeline::evaluator::Evaluator;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::stage::{Context, Iteration, IterationPlan, Member, Payload, Sample, StageError, sanitize_result};
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Commit, Item, Iterate, Message, Phase};
 use crate::{Instant, NodeId, Round, Version, ZoneId};
 
@@ -286,11 +287,9 @@ impl Unit {
             }
             if let Some((id, item)) = &peer.routed {
                 let response_time = runtime.environment.timing.get_phase_timeout() / 2;
-                runtime.transport.publish_topic(Topic::Iterate(stage_index, units), *id, || {
-                    OutboundRequest {
-                        response_time,
-                        ..OutboundRequest::new(Audience::Each, Vec::from([peer.host]), item.clone())
-                    }
+                runtime.rpc.publish_topic(Topic::Iterate(stage_index, units), *id, || OutboundRequest {
+                    policy: RetryPolicy { response_time, keeps_backoff: true, ..RetryPolicy::DEFAULT },
+                    ..OutboundRequest::new(Audience::Each, Vec::from([peer.host]), item.clone())
                 });
             }
         }

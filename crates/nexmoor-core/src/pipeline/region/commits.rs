@@ -14,10 +14,11 @@ use crate::ids::collect_unique_ids;
 use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::hosting::{find_host, list_units};
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{Runtime, Verdict};
 use crate::stage::{IterationPlan, Payload};
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Commit, CommitBatch, Item, Phase, RequestBody, Signed};
 use crate::{Instant, NodeId, ZoneId};
 
@@ -219,20 +220,23 @@ impl CommitCollector {
             return Some(());
         }
         let hosts = self.awaited.iter().map(|(host, _)| *host);
-        let slot = runtime.publish_request(
+        let call = runtime.publish_request(
             Topic::FetchCommits(phase.id, region),
             phase.id,
             || RequestBody::FetchCommits { region, stage_index: stage_index as u16 },
-            |item| OutboundRequest::new(Audience::Each, collect_unique_ids(hosts), item),
+            |item| OutboundRequest {
+                policy: RetryPolicy { quiet_time: timing.get_local_timeout(), ..RetryPolicy::DEFAULT },
+                ..OutboundRequest::new(Audience::Each, collect_unique_ids(hosts), item)
+            },
         );
         for host in arrivals.iter().map(|signed| signed.content.host) {
             if self.awaited.range((host, 0)..=(host, u32::MAX)).next().is_none() {
-                slot.remove_recipient(host);
+                call.remove_recipient(host);
             }
         }
         // A missing commit suggests a loss only once most units have committed and no more commits arrive.
         if !arrivals.is_empty() || (now < commit_time && !has_majority) {
-            slot.postpone_repetition(now + timing.get_local_timeout());
+            call.record_progress(now);
         }
         None
     }

@@ -7,8 +7,8 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
+use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime};
-use crate::transport::Topic;
 use crate::wire::{Aggregate, Certified, Item, Progress, RequestBody, Threshold};
 use crate::{NodeId, ZoneId};
 

@@ -15,10 +15,11 @@ use crate::clock::{is_time_checked, poll_time_check};
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
 use crate::interface::Event;
+use crate::rpc::{ProbeTarget, Topic};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::{Audience, ProbeTarget, Topic};
+use crate::transport::Audience;
 use crate::wire::{
     Certificate, Endorsement, FailureEvidence, Proposal, ProposalChoice, RequestBody, RoundTrigger, Threshold,
 };
@@ -212,9 +213,9 @@ impl Drafter {
         let threshold =
             Threshold::for_root_value(&runtime.environment.mesh, &configuration.roots[root_index]);
         if let Some((draft, request)) = &self.draft {
-            let slot = runtime.transport.get_slot(Topic::Endorse);
-            let has_failed = slot
-                .is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() > DRAFT_TIMEOUT_COUNT);
+            let call = runtime.rpc.get_call(Topic::Endorse);
+            let has_failed = call
+                .is_some_and(|call| !call.is_finished() && call.get_timeout_count() > DRAFT_TIMEOUT_COUNT);
             let is_reset = matches!(request, RequestBody::EndorseReset { .. });
             match (has_failed, is_reset) {
                 (true, true) => runtime.step_detector.restart_measurement(now),

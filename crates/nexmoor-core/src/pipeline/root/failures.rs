@@ -11,9 +11,10 @@ use super::prober::{MAX_ADDED_COUNT, Prober};
 use super::proposal::repair_configuration;
 use crate::crypto::Digest;
 use crate::manifest::{Committee, Configuration, PathSearch, Repair};
+use crate::rpc::{OutboundRequest, ProbeTarget, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::timer::Timer;
-use crate::transport::{Audience, OutboundRequest, ProbeTarget, Topic};
+use crate::transport::Audience;
 use crate::wire::{
     FailureEvidence, FailureReport, Item, NodeSet, RequestBody, RoundTrigger, Signed, Threshold,
 };
@@ -205,12 +206,12 @@ impl EvictionMonitor {
             self.reports.insert(node, sign_report(runtime, unresponsive));
         }
         let response_time = runtime.environment.timing.get_local_timeout();
-        let slot = runtime.publish_request(
+        let call = runtime.publish_request(
             Topic::Suspects,
             Digest::compute("suspects", &(round, &suspects)),
             || RequestBody::Suspects { round, nodes: suspects.clone() },
             |item| OutboundRequest {
-                response_time,
+                policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
                 ..OutboundRequest::new(Audience::Each, root.members.clone(), item)
             },
         );
@@ -220,7 +221,7 @@ impl EvictionMonitor {
                 || suspects.contains(*member)
                 || report.is_some_and(|report| suspects.iter().all(|node| report.unresponsive.contains(node)))
         };
-        root.members.iter().copied().filter(is_answered).for_each(|member| slot.remove_recipient(member));
+        root.members.iter().copied().filter(is_answered).for_each(|member| call.remove_recipient(member));
     }
 
     /// Computes whether the next round would replace a member, and notes the candidates that have to answer first.

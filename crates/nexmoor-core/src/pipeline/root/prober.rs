@@ -2,9 +2,12 @@
 
 use alloc::collections::{BTreeMap, BTreeSet};
 
+use crate::crypto::Digest;
+use crate::rpc::{OutboundRequest, ProbeTarget, RetryPolicy, Topic};
 use crate::runtime::Runtime;
-use crate::transport::{Audience, ProbeTarget};
+use crate::transport::Audience;
 use crate::wire::NodeSet;
+use crate::wire::RequestBody;
 use crate::{Instant, NodeId, Round};
 
 /// A device counts as unresponsive after this many unanswered probes in a row. Each takes another route.
@@ -94,24 +97,28 @@ impl Prober {
         if self.pending.is_empty() {
             return;
         }
-        let slot = runtime
-            .publish_probe(target, self.probe.0, Audience::Each, || self.pending.keys().copied().collect());
-        let timeout_count = slot.get_timeout_count();
+        // Only the probes of devices that already count as unresponsive back off.
+        let call = runtime.publish_request(
+            Topic::Probe(target),
+            Digest::compute("probe", &self.probe.0),
+            || RequestBody::Probe,
+            |item| OutboundRequest {
+                policy: RetryPolicy { prompt_timeout_count: PROBE_TIMEOUT_COUNT, ..RetryPolicy::DEFAULT },
+                ..OutboundRequest::new(Audience::Each, self.pending.keys().copied().collect(), item)
+            },
+        );
+        let timeout_count = call.get_timeout_count();
         let added_count = timeout_count.saturating_sub(core::mem::replace(&mut self.probe.1, timeout_count));
         self.pending.retain(|node, count| {
             *count = count.saturating_add(added_count);
-            let is_pending = slot.get_pending_recipients().contains(node);
+            let is_pending = call.get_pending_recipients().contains(node);
             self.responsive.extend((!is_pending).then_some(*node));
             is_pending
         });
-        for node in slot.get_pending_recipients().to_vec() {
+        for node in call.get_pending_recipients().to_vec() {
             if !self.pending.contains_key(&node) {
-                slot.remove_recipient(node);
+                call.remove_recipient(node);
             }
-        }
-        // Only the probes of devices that already count as unresponsive back off.
-        if self.pending.values().any(|count| *count < PROBE_TIMEOUT_COUNT) {
-            slot.reset_backoff();
         }
     }
 }

@@ -4,8 +4,9 @@ use super::gathering::RegionStatus;
 use super::scheduler::Plan;
 use super::summaries::{HeldSummary, Summaries};
 use crate::crypto::Digest;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Membership, RequestBody, Threshold};
 use crate::{Mesh, NodeId, ZoneId};
 
@@ -56,8 +57,11 @@ pub(super) fn request_summary(runtime: &mut Runtime, region: ZoneId, is_full_pol
         Digest::compute("summarize", &(region, &query)),
         || RequestBody::Summarize { region, query },
         |item| OutboundRequest {
-            failover_time: timing.get_phase_timeout() / 2,
-            avoids_detours: true,
+            policy: RetryPolicy {
+                failover_time: timing.get_phase_timeout() / 2,
+                avoids_detours: true,
+                ..RetryPolicy::DEFAULT
+            },
             ..OutboundRequest::new(
                 Audience::Any,
                 configuration.get_sites(&mesh, region).list_summarizing_members(),
@@ -96,8 +100,11 @@ pub(super) fn request_full_poll(runtime: &mut Runtime, region: ZoneId, plan: &Pl
         id,
         || RequestBody::Collect { round, region, cycle },
         |item| OutboundRequest {
-            work_time: lead,
-            failover_time: lead + timing.get_round_timeout(),
+            policy: RetryPolicy {
+                work_time: lead,
+                failover_time: lead + timing.get_round_timeout(),
+                ..RetryPolicy::DEFAULT
+            },
             ..OutboundRequest::new(Audience::Any, list_leaders(), item)
         },
     );

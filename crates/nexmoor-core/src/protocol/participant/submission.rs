@@ -6,8 +6,9 @@ use super::Participant;
 use crate::NodeId;
 use crate::crypto::Digest;
 use crate::log::submitter::{Action, Collectors, Context, Draft, Event, Handling, Need};
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
-use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::transport::Audience;
 use crate::wire::{Item, RoundTrigger};
 
 pub(super) fn list_collectors(runtime: &Runtime) -> Collectors {
@@ -25,8 +26,9 @@ pub(super) fn list_collectors(runtime: &Runtime) -> Collectors {
 
 /// Calls `update` with the submitter's context.
 fn call_with_context<T>(runtime: &mut Runtime, draft: Draft, update: impl FnOnce(&Context<'_>) -> T) -> T {
-    let slot = runtime.transport.get_slot(Topic::Record);
-    let target = slot.and_then(|slot| Some((slot.get_target()?, slot.is_awaiting_first_reply())));
+    let outbound = runtime.rpc.get_call(Topic::Record);
+    let target =
+        outbound.and_then(|outbound| Some((outbound.get_target()?, outbound.is_awaiting_first_reply())));
     let (environment, position) = (&runtime.environment, runtime.environment.get_cycle_position());
     let (policy, round_timeout) = (environment.mesh.get_policy(), environment.timing.get_round_timeout());
     update(&Context {
@@ -78,8 +80,8 @@ impl Participant {
                     let Some(item) = self.build_record_item(handling) else { continue };
                     let id = Digest::compute("record topic", &(self.client.get_record_version(), &members));
                     let response_time = runtime.environment.timing.get_timeout(0);
-                    runtime.transport.publish_topic(Topic::Record, id, || OutboundRequest {
-                        response_time,
+                    runtime.rpc.publish_topic(Topic::Record, id, || OutboundRequest {
+                        policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
                         ..OutboundRequest::new(Audience::Any, members, item)
                     });
                 }

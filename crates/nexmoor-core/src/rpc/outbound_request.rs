@@ -2,8 +2,9 @@
 
 use alloc::vec::Vec;
 
+use super::RetryPolicy;
 use crate::crypto::Digest;
-use crate::time::Duration;
+use crate::transport::Audience;
 use crate::wire::{Item, Task, Threshold};
 use crate::{NodeId, ZoneId};
 
@@ -74,17 +75,6 @@ pub(crate) enum Topic {
     HeldReports(usize),
 }
 
-/// Who should get an item.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Audience {
-    /// All recipients, which are near each other.
-    Committee,
-    /// All recipients, each on its own best path.
-    Each,
-    /// The first recipient that is reachable and answers.
-    Any,
-}
-
 /// The value of a topic.
 pub(crate) struct OutboundRequest {
     pub audience: Audience,
@@ -99,22 +89,12 @@ pub(crate) struct OutboundRequest {
     pub is_eager: bool,
     /// The committees of an anycast's recipients. The first copy for a recipient also goes to its first signers.
     pub signers: Vec<Threshold>,
-    /// How long a recipient may take to answer, apart from the way there and back.
-    pub response_time: Duration,
-    /// The backoff ends at this timeout. A longer first timeout is kept.
-    pub max_backoff: Duration,
-    /// How long the repetitions pause after the recipient of an anycast has begun the work.
-    pub work_time: Duration,
-    /// How long that recipient may work before the next one is asked.
-    pub failover_time: Duration,
-    /// Whether an anycast passes over the recipients that failed links have put much farther away than another.
-    pub avoids_detours: bool,
+    pub policy: RetryPolicy,
 }
 
 impl OutboundRequest {
     pub fn new(audience: Audience, recipients: Vec<NodeId>, request: Item) -> Self {
         Self {
-            avoids_detours: false,
             audience,
             recipients,
             data: Vec::new(),
@@ -122,10 +102,7 @@ impl OutboundRequest {
             threshold: None,
             is_eager: false,
             signers: Vec::new(),
-            response_time: Duration::ZERO,
-            max_backoff: Duration::MAX,
-            work_time: Duration::ZERO,
-            failover_time: Duration::MAX,
+            policy: RetryPolicy::DEFAULT,
         }
     }
 }
