@@ -173,6 +173,8 @@ pub enum Timer {
     OutcomeTimeout,
     /// The rest of an incomplete outcome counts as lost.
     OutcomeStall,
+    /// The next neighbor is asked for a lacking outcome.
+    OutcomeRequest,
     /// A lacking outcome is fetched.
     OutcomeFetch,
 
@@ -183,6 +185,8 @@ pub enum Timer {
     SignerHedge,
     /// The traffic that has waited for the end of the binding round is sent.
     DeferredTraffic,
+    /// A member fetches the decision of an outcome that it holds.
+    DecisionFetch,
     /// A deferred item's dependencies are fetched.
     DependencyFetch,
     /// A backlogged device may answer the next fetches.

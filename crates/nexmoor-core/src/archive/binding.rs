@@ -26,20 +26,23 @@ struct InputFields {
     dropped: Vec<NodeId>,
 }
 
-/// Encodes the answer of each stage, and then their [`InputFields`].
+/// Encodes the answer of each stage, their [`InputFields`], and then each [`Answer::result_digest`].
 fn encode_answers(answers: &[Answer]) -> Vec<u8> {
     let fields = answers.first().cloned().map(|Answer { counted_input, input_id, dropped, .. }| {
         InputFields { counted_input, input_id, dropped }
     });
-    encode_value(&(answers, fields.unwrap_or_default()))
+    let digests = Vec::from_iter(answers.iter().map(|answer| answer.result_digest));
+    encode_value(&(answers, fields.unwrap_or_default(), digests))
 }
 
-/// Release 0.4.0 stored no [`InputFields`], so any stored input outdates its answers.
+/// Release 0.4.0 stored no [`InputFields`], so any stored input outdates its answers. Later ones may lack the digests.
 fn decode_answers(bytes: &'static [u8]) -> Option<Vec<Answer>> {
     let (answers, rest): (Vec<Answer>, _) = postcard::take_from_bytes(bytes).ok()?;
-    let InputFields { counted_input, input_id, dropped } =
-        if rest.is_empty() { InputFields::default() } else { decode_value(rest)? };
-    let complete_answer = |answer| Answer {
+    let (InputFields { counted_input, input_id, dropped }, rest) =
+        if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest).ok()? };
+    let digests: Vec<Option<Digest>> = if rest.is_empty() { Vec::new() } else { decode_value(rest)? };
+    let complete_answer = |answer: Answer| Answer {
+        result_digest: digests.get(answer.stage_index).copied().flatten(),
         counted_input: counted_input.clone(),
         input_id,
         dropped: dropped.clone(),
@@ -94,10 +97,15 @@ mod tests {
         let answers = plain.clone().map(|answer| Answer {
             counted_input: Some(Vec::from([0.5])),
             dropped: Vec::from([NodeId(4)]),
+            result_digest: Some(Digest([answer.stage_index as u8; 20])),
             input_id: Some(RecordVersion { sequence: 3, ..RecordVersion::default() }),
             ..answer
         });
         assert_eq!(decode_answers(encode_answers(&answers).leak()).unwrap(), answers);
         assert_eq!(decode_answers(encode_value(&answers[..]).leak()).unwrap(), plain);
+        assert_eq!(
+            decode_answers(encode_value(&(&plain[..], InputFields::default())).leak()).unwrap(),
+            plain
+        );
     }
 }

@@ -4,10 +4,9 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
-use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{Runtime, Verdict};
+use crate::state_sync::{Fetch, list_region_holders};
 use crate::table::Table;
-use crate::transport::Audience;
 use crate::wire::{Dependency, Item};
 use crate::{Mesh, Round, ZoneId};
 
@@ -85,8 +84,7 @@ impl TableFetcher {
         Verdict::Done
     }
 
-    /// Asks the own site, then the others, and then the former members, which may not have been superseded yet. It also asks for
-    /// any later decision, since every member has then deleted the table.
+    /// Also asks for any later decision, since every member has then deleted the table.
     pub fn advance_fetches(&self, runtime: &mut Runtime) {
         // In a region of several shards, most members lack the table of each binding round, and no answer waits for them.
         let is_spare = !self.is_urgent
@@ -98,29 +96,12 @@ impl TableFetcher {
         {
             return;
         }
-        let decision = runtime.describe_lacking_decision();
-        let Runtime { environment, rpc, store, .. } = runtime;
-        let (mesh, node) = (&environment.mesh, environment.node);
-        for (digest, _) in &self.lacking {
-            rpc.publish_topic(Topic::FetchTable(*digest), *digest, || {
-                let mut holders = Vec::new();
-                for (_, configuration) in store.get_state().member.chain.list_configurations(mesh) {
-                    let sites = configuration.get_sites(mesh, self.region);
-                    let own = sites.find_site(node).into_iter().flat_map(|site| site.members.clone());
-                    for member in own.chain(sites.list_computing_members()) {
-                        holders.extend((member != node && !holders.contains(&member)).then_some(member));
-                    }
-                }
-                let base = self.decided[0].as_ref().map(|base| base.get_digest().to_prefix());
-                let table =
-                    base.map_or(Dependency::Table(*digest), |base| Dependency::TableDelta(*digest, base));
-                let request = Item::Fetch(Vec::from([decision, table]));
-                let response_time = environment.timing.get_local_timeout();
-                OutboundRequest {
-                    policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
-                    ..OutboundRequest::new(Audience::Any, holders, request)
-                }
-            });
+        let base = self.decided[0].as_ref().map(|base| base.get_digest().to_prefix());
+        for (id, _) in self.lacking.iter().copied() {
+            let table = base.map_or(Dependency::Table(id), |base| Dependency::TableDelta(id, base));
+            let dependencies = Vec::from([runtime.describe_lacking_decision(), table]);
+            let holders = list_region_holders(runtime, self.region);
+            Fetch { id, dependencies, holders, data: Vec::new() }.publish_fetch(runtime);
         }
     }
 }

@@ -135,7 +135,7 @@ impl Job {
             let holders = (!key.is_leading).then_some(key.requester).into_iter().chain(holders.iter());
             let (request, holders) =
                 (LogMigrationRequest::FetchTable(*id), holders.filter(|holder| *holder != node).collect());
-            publish_request(runtime, Topic::FetchTable(*id), *id, Audience::Any, request, holders);
+            publish_request(runtime, Topic::Fetch(*id), *id, Audience::Any, request, holders);
         }
         let Some(table) = derive_table(&mesh, plan, tables) else { return };
         let derivation = Derivation { plan: plan.compute_digest(), table: table.get_digest() };

@@ -1,7 +1,7 @@
 //! A device's part in the sites of one region: dispatches the region's items to the modules that own them.
 
 use crate::log::{Batches, Collector, Summarizer, TableFetcher, send_operand};
-use crate::pipeline::{Computations, RegionStages};
+use crate::pipeline::{Computations, RegionStages, handle_reduce, handle_release};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -69,7 +69,7 @@ impl SiteMember {
             && (arrival.source != record.content.node
                 || self.collector.may_stand_in(runtime, &record.content));
         if self.collector.handle_record(runtime, (record, arrival.source), *needs_reply, is_for_recipient) {
-            self.stages.handle_fetch(runtime, computations, record.content.node, &[], false);
+            self.stages.handle_fetch(runtime, computations, record.content.node, (&[], true), false);
         }
     }
 
@@ -108,7 +108,7 @@ impl SiteMember {
         runtime: &mut Runtime,
         computations: &mut Computations,
         arrival: &Arrival,
-        held: &[Option<Progress>; 2],
+        (held, needs_entry): (&[Option<Progress>; 2], bool),
     ) -> bool {
         self.tables.is_urgent = true;
         let configuration = runtime.get_configuration();
@@ -116,10 +116,16 @@ impl SiteMember {
         let can_lead =
             !sites.contains(runtime.environment.node) || runtime.can_lead(sites, runtime.environment.node);
         let has_outcome = can_lead
-            && self.stages.handle_fetch(runtime, computations, arrival.source, held, arrival.is_repetition);
+            && self.stages.handle_fetch(
+                runtime,
+                computations,
+                arrival.source,
+                (held, needs_entry),
+                arrival.is_repetition,
+            );
         let is_refused = !can_lead || (!has_outcome && computations.lacks_binding_round(runtime));
         if is_refused {
-            let id = Item::compute_fetch_id(held, &sites.list_members());
+            let id = Item::compute_fetch_id((held, needs_entry), &sites.list_members());
             runtime.send_confirmation(arrival.source, id, ConfirmationStatus::Unable);
         }
         has_outcome || !can_lead
@@ -148,14 +154,14 @@ impl SiteMember {
                 );
             }
             RequestBody::Reduce { phase, commits, .. } => {
-                return self.stages.handle_reduce(runtime, computations, header, *phase, commits);
+                return handle_reduce(runtime, computations, header, (self.region, *phase), commits);
             }
             RequestBody::Release { snapshot, progress, scope, .. } => {
-                return self.stages.handle_release(
+                return handle_release(
                     runtime,
                     computations,
                     header,
-                    (*snapshot, *progress),
+                    (self.region, *snapshot, *progress),
                     scope,
                 );
             }

@@ -34,8 +34,8 @@ pub(crate) enum Topic {
     Clock,
     ReadDisk(NodeId),
     FetchOutcome,
-    FetchTable(Digest),
-    FetchComputation(Digest),
+    /// By the hash of what is fetched.
+    Fetch(Digest),
     Probe(ProbeTarget),
     Collect(ZoneId),
     Poll(ZoneId),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Digest;
 use crate::stage::{Payload, StageError};
 use crate::table::Entry;
-use crate::wire::{EntryTag, EntryTags, NodeSet, Progress, RoundHeader, StageState, Statement};
+use crate::wire::{EntryTag, EntryTags, NodeSet, Progress, RoundHeader, StageState, Statement, Vote};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// What a leader chooses about an outcome. No choice can make an outcome state anything false.
@@ -110,6 +110,11 @@ impl Outcome {
         parts.into_iter().zip(leaves).map(build_outcome).collect()
     }
 
+    /// Returns the progress by the round of the input snapshot, which is the same at all devices that are up to date.
+    pub fn get_stage_progress(&self) -> Progress {
+        Progress { round: self.header.round, ..self.progress }
+    }
+
     /// Converts the header to or from its difference from `base`.
     pub fn toggle_header(&mut self, base: &RoundHeader) {
         Arc::make_mut(&mut self.header).membership = self.header.membership.toggle_sets(&base.membership);
@@ -128,6 +133,17 @@ impl Statement for Outcome {
         let content = (&self.header, self.base_round, self.progress, &self.stages, self.compute_root());
         Digest::compute(Self::DOMAIN, &(mesh.get_digest(), content))
     }
+}
+
+/// An outcome, its signatures, or both. The outcome travels while the council votes, and only the signatures wait for the decision.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutcomePiece {
+    /// If set, the recipient passes the piece on to the devices of this zone, whose records it collects.
+    pub relayed_zone: Option<ZoneId>,
+    /// The outcome.
+    pub outcome: Option<Arc<Outcome>>,
+    /// [`Outcome::get_stage_progress`], and the signatures.
+    pub signatures: Option<(Progress, Vote)>,
 }
 
 #[cfg(test)]

@@ -71,20 +71,21 @@ fn list_iterated_stages(mesh: &Mesh, computation: &Computation, region: ZoneId) 
     indexes
 }
 
-/// Returns the progress of an outcome of a decided round, and the indexes of the stages that it leaves out. It leaves out
+/// Returns the progress of an outcome, and the indexes of the stages that it leaves out. It leaves out
 /// none unless it `omits_iterations`, and its progress is then lower, so that a whole outcome replaces it.
 pub(super) fn describe_outcome(
     mesh: &Mesh,
     computation: &Computation,
     region: ZoneId,
     omits_iterations: bool,
-) -> Option<(Progress, BTreeSet<usize>)> {
-    let mut progress = computation.get_progress()?;
+) -> (Progress, BTreeSet<usize>) {
+    let mut progress =
+        Progress { round: computation.proposal.round, phase_result_count: computation.count_phase_results() };
     let omitted =
         if omits_iterations { list_iterated_stages(mesh, computation, region) } else { BTreeSet::new() };
     progress.phase_result_count -=
         omitted.iter().map(|index| computation.history[*index].len() as u32).sum::<u32>();
-    Some((progress, omitted))
+    (progress, omitted)
 }
 
 struct PartBuilder<'a> {
@@ -149,7 +150,7 @@ impl PartBuilder<'_> {
     }
 }
 
-/// Returns the outcomes of a decided round in `scope`. They also state the whole entry of each device whose input the table
+/// Returns the outcomes of a round in `scope`. They also state the whole entry of each device whose input the table
 /// has refused.
 pub(super) fn build_outcomes(
     environment: &Environment,
@@ -159,14 +160,14 @@ pub(super) fn build_outcomes(
     omits_iterations: bool,
 ) -> Option<Vec<Outcome>> {
     let mesh = &*environment.mesh;
-    let (progress, omitted) = describe_outcome(mesh, computation, region, omits_iterations)?;
+    let (progress, omitted) = describe_outcome(mesh, computation, region, omits_iterations);
     evaluate_stages(environment, computation, region, &omitted)?;
     let state = computation.regions.get(&region)?;
     (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?])
         .then_some(())?;
     let builder = PartBuilder { mesh, computation, state, scope, omitted: &omitted };
     let parts = match &scope.cells {
-        None => builder.split_zone(region),
+        None => mesh.get_region_shards(region).iter().flat_map(|shard| builder.split_zone(*shard)).collect(),
         Some(cells) => {
             let cells = mesh.get_zone_cells(region).filter(|cell| cells.contains(cell));
             cells.map(|cell| builder.build_part(cell)).collect()

@@ -55,6 +55,7 @@ impl Reducer {
         runtime: &mut Runtime,
         computation: &mut Computation,
         threshold: &Threshold,
+        is_eager: bool,
     ) {
         let region = self.region;
         self.reductions.retain(|id, _| computation.find_phase(*id).is_some());
@@ -85,12 +86,11 @@ impl Reducer {
             let (Some(aggregate), None) = (aggregate, &certified) else { continue };
             let build_body =
                 || RequestBody::Reduce { phase: phase.id, region, commits: collector.prefixes.clone() };
-            *certified = runtime.poll_certificate(
-                Topic::Reduce(phase.id, region),
-                threshold.clone(),
-                aggregate,
-                build_body,
-            );
+            let topic = Topic::Reduce(phase.id, region);
+            *certified = match is_eager && phase.query.iteration.is_none() {
+                true => runtime.poll_eager_certificate(topic, threshold.clone(), aggregate, build_body),
+                false => runtime.poll_certificate(topic, threshold.clone(), aggregate, build_body),
+            };
             certified.iter().for_each(|aggregate| {
                 runtime.send_reply(self.requester, &Item::Aggregate(aggregate.to_certificate()))
             });

@@ -79,7 +79,7 @@ fn measure_fetch_flood(trail: &[u8]) -> u64 {
         is_repetition: true,
         class: Default::default(),
         queueing_delay_s: 0,
-        item: Item::FetchOutcome { held: [None; 2] },
+        item: Item::FetchOutcome { held: [None; 2], needs_entry: true },
     });
     let earlier_bytes = count_bytes(&simulation);
     append_messages(&mut simulation, NodeId(4), vec![fetch; 20]);
@@ -154,7 +154,7 @@ fn known_issue_a_repaired_sender_of_invalid_messages_stays_shut_out_although_the
         is_repetition: false,
         class: Default::default(),
         queueing_delay_s: 0,
-        item: Item::FetchOutcome { held: [None; 2] },
+        item: Item::FetchOutcome { held: [None; 2], needs_entry: true },
     });
     append_messages(&mut simulation, NodeId(3), vec![without_route]);
     simulation.submit_input(NodeId(3), &[2.0]).unwrap();

@@ -29,19 +29,37 @@ fn create_chain(node_count: u32) -> Scenario {
 fn an_announced_outcome_is_fetched_although_the_cycle_changes() {
     let (relay, leaf) = (NodeId(0), NodeId(8));
     let mut simulation = start_settled_mesh(&create_scenario(9, list_ring_links(8).chain([(0, 8)])));
-    let is_announced = Arc::new(AtomicBool::new(false));
-    let flag = is_announced.clone();
+    let [is_announced, is_delivering] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let flags = [is_announced.clone(), is_delivering.clone()];
     edit_messages(&mut simulation, [relay], move |message| {
-        flag.fetch_or(matches!(message, Message::Announcement(_)), Ordering::Relaxed);
-        flag.load(Ordering::Relaxed)
+        flags[0].fetch_or(matches!(message, Message::Announcement(_)), Ordering::Relaxed);
+        flags[1].load(Ordering::Relaxed)
             || !matches!(message, Message::Routed(Envelope { item: Item::Outcome(_), route, .. }) if route.len() == 1)
     });
     simulation.submit_input(relay, &[5.0]).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |_| is_announced.load(Ordering::Relaxed)));
     simulation.run_for(0.5);
     assert_eq!(get_total(&simulation, leaf), Some(9.0));
+    is_delivering.store(true, Ordering::Relaxed);
     inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: -PERIOD_S }, &[leaf], 0.2);
     assert_total(&mut simulation, 0..9, 13.0);
+}
+
+#[test]
+fn a_device_gets_a_lost_outcome_from_its_neighbor_without_a_fetch_from_the_site() {
+    let (relay, leaf) = (NodeId(0), NodeId(8));
+    let mut simulation = start_settled_mesh(&create_scenario(9, list_ring_links(8).chain([(0, 8)])));
+    edit_messages(&mut simulation, [relay], |message| match message {
+        Message::Routed(Envelope { item: Item::Outcome(_), route, is_repetition, .. }) => {
+            *is_repetition || route.len() > 1
+        }
+        Message::Routed(Envelope { item: Item::FetchOutcome { .. }, .. }) => {
+            panic!("a device has fetched from the site")
+        }
+        _ => true,
+    });
+    acknowledge_input(&mut simulation, relay, 5.0);
+    assert!(simulation.wait_until(1.5, |mesh| get_total(mesh, leaf) == Some(13.0)));
 }
 
 #[test]

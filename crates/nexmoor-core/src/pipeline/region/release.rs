@@ -1,0 +1,286 @@
+//! Carries out a [`Releaser`]'s actions: builds an outcome, has it certified, and sends each part to its devices.
+//!
+//! A part of a shard with a collecting site travels through that site's leader, which has proven paths to the devices.
+
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::outcome::{Base, build_outcomes, describe_outcome};
+use super::releaser::{Action, Context, Event, Recipients, Releaser, State};
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::ids::collect_unique_ids;
+use crate::pipeline::computation::Computation;
+use crate::rpc::Topic;
+use crate::runtime::Runtime;
+use crate::timer::Timer;
+use crate::transport::Audience;
+use crate::wire::{
+    Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, Progress,
+    RequestBody, Signatures, Statement, Threshold, Vote,
+};
+use crate::{Instant, NodeId, ZoneId};
+
+/// One part of an outcome on its way.
+struct Part {
+    outcome: Outcome,
+    /// The same, with the difference of the header if every recipient can restore that.
+    abridged: Outcome,
+    recipients: Vec<NodeId>,
+    /// The members that can relay it, in order.
+    relays: Vec<NodeId>,
+    /// The relay that has got it, when, and whether that has got the signatures too.
+    sent: Option<(Option<NodeId>, Instant, bool)>,
+}
+
+impl Part {
+    /// Sends what the current relay lacks of the outcome and its `signatures`.
+    fn send_part(&mut self, runtime: &mut Runtime, signatures: Option<&Signatures>) {
+        let (relay, now) = (runtime.find_first_reachable(&self.relays), runtime.environment.now);
+        let sent = self.sent.filter(|(other, ..)| *other == relay);
+        if sent.is_some_and(|(.., is_signed)| is_signed || signatures.is_none()) {
+            return;
+        }
+        self.sent = Some((relay, now, signatures.is_some()));
+        // A device keeps an outcome without signatures for three local timeouts.
+        let is_held =
+            sent.is_some_and(|(_, time, _)| now < time + runtime.environment.timing.get_local_timeout() * 2);
+        let item = match signatures {
+            Some(signatures) if relay.is_none() && !is_held => Item::Outcome(Arc::new(Certificate {
+                content: self.abridged.clone(),
+                signatures: signatures.clone(),
+            })),
+            _ => Item::OutcomePiece(OutcomePiece {
+                relayed_zone: relay.map(|_| self.outcome.part.zone),
+                outcome: (!is_held).then(|| Arc::new(self.abridged.clone())),
+                signatures: signatures.map(|signatures| {
+                    let vote =
+                        Vote::new(self.outcome.get_digest(&runtime.environment.mesh), signatures.clone());
+                    (self.outcome.get_stage_progress(), vote)
+                }),
+            }),
+        };
+        runtime.send_item(
+            Audience::Each,
+            if relay.is_some() { relay.as_slice() } else { &self.recipients },
+            &item,
+        );
+    }
+}
+
+/// An outcome with at least one part.
+pub(super) struct Draft {
+    parts: Vec<Part>,
+    scope: OutcomeScope,
+}
+
+/// How a member leads the release of one region.
+pub(super) struct Leadership<'a> {
+    pub region: ZoneId,
+    pub threshold: &'a Threshold,
+    pub base: Option<&'a Base>,
+    /// Whether the first signers vote on the complete outcome without a request.
+    pub is_eager: bool,
+    /// [`Context::omits_iterations`].
+    pub omits_iterations: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Release {
+    releaser: Releaser<Draft>,
+    /// The events since the latest pass.
+    events: Vec<Event<Draft>>,
+    /// The latest outcome for the whole region.
+    certified: Option<(Vec<Part>, Signatures)>,
+}
+
+/// Returns whether the devices need the outcome as it is: the round is complete, they have to iterate, or a stage is slow,
+/// which must not delay their acknowledgments. Before the decision, only a region with collecting sites gains from sending it.
+fn poll_due_release(environment: &mut Environment, computation: &Computation, region: ZoneId) -> bool {
+    let mut plans =
+        computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+    if computation.decision.is_none() {
+        return computation.evaluator.is_complete() && environment.mesh.get_region_shards(region).len() > 1;
+    }
+    let deadline = computation.last_progress + environment.timing.get_phase_timeout();
+    plans.any(|plan| plan.placement.is_per_device())
+        || computation.evaluator.is_complete()
+        || environment.poll_deadline(Timer::PartialRelease, deadline)
+}
+
+/// Returns the draft for `selection`, which is `None` inside if that selects no device.
+fn build_draft(
+    environment: &Environment,
+    computation: &mut Computation,
+    leadership: &Leadership<'_>,
+    selection: &Recipients,
+) -> Option<Option<Draft>> {
+    let (mesh, region) = (&*environment.mesh, leadership.region);
+    let (nodes, table) = (mesh.get_zone_nodes(region), &computation.regions.get(&region)?.table);
+    let recipients = BTreeSet::from_iter(nodes.iter().copied().filter(|node| match selection {
+        Recipients::All => true,
+        Recipients::ChangedAfter(round) => table.get_entry(mesh, *node).record_round > *round,
+        Recipients::Fetchers(fetchers) => fetchers.contains(node),
+    }));
+    if recipients.is_empty() {
+        return Some(None);
+    }
+    let cells = (recipients.len() < nodes.len())
+        .then(|| collect_unique_ids(recipients.iter().map(|node| mesh.get_cell(*node))));
+    let (base, explicit) = match selection {
+        Recipients::Fetchers(fetchers) => (None, fetchers.iter().copied().collect()),
+        _ => (leadership.base, NodeSet::default()),
+    };
+    let scope = OutcomeScope {
+        cells,
+        explicit,
+        long_tagged: base.map(|base| base.list_long_tagged(mesh, region, table)),
+    };
+    let outcomes = build_outcomes(environment, computation, region, &scope, leadership.omits_iterations)?;
+    let build_part = |outcome: Outcome| {
+        let nodes = mesh.get_zone_nodes(outcome.part.zone).iter().copied();
+        let (recipients, mut abridged) =
+            (Vec::from_iter(nodes.filter(|node| recipients.contains(node))), outcome.clone());
+        base.iter().for_each(|base| base.abridge_header(&mut abridged, &scope, &recipients));
+        let site = computation.configuration.collecting_sites.get(&mesh.get_node_shard(recipients[0]));
+        let relays =
+            site.filter(|_| scope.cells.is_none()).map_or_else(Vec::new, |site| site.members.clone());
+        Part { outcome, abridged, recipients, relays, sent: None }
+    };
+    Some(Some(Draft { parts: outcomes.into_iter().map(build_part).collect(), scope }))
+}
+
+impl Release {
+    /// Makes this member lead the release to the whole region, for the proposer's `request` if there is one.
+    pub fn appoint_leader(&mut self, request: Option<(NodeId, Digest, Progress)>) {
+        self.events.push(
+            request.map_or(Event::Appointed, |(author, id, progress)| Event::Requested(author, id, progress)),
+        );
+    }
+
+    /// Returns since when a device has waited for the reply to its fetch.
+    pub fn get_fetch_time(&self) -> Option<Instant> {
+        self.releaser.get_fetch_time()
+    }
+
+    /// Answers a fetch of `node`, unless it `may_cross` the release. The released part suffices if it has `usable_progress`.
+    pub fn handle_fetch(
+        &mut self,
+        runtime: &mut Runtime,
+        node: NodeId,
+        may_cross: bool,
+        usable_progress: Option<Progress>,
+    ) {
+        if may_cross && self.releaser.is_in_transit(runtime.environment.now) {
+            return;
+        }
+        let released = self.certified.as_ref().and_then(|(parts, signatures)| {
+            let is_usable = |part: &&Part| {
+                Some(part.outcome.progress) == usable_progress && part.recipients.contains(&node)
+            };
+            Some(Certificate {
+                content: parts.iter().find(is_usable)?.outcome.clone(),
+                signatures: signatures.clone(),
+            })
+        });
+        match released {
+            Some(certificate) => runtime.send_reply(node, &Item::Outcome(Arc::new(certificate))),
+            None => self.releaser.add_fetcher(runtime.environment.now, node),
+        }
+    }
+
+    /// Returns the signatures of `draft`, once the site has voted.
+    fn poll_signatures(
+        runtime: &mut Runtime,
+        snapshot: Digest,
+        leadership: &Leadership<'_>,
+        draft: &Draft,
+    ) -> Option<Signatures> {
+        let (outcome, region, threshold) =
+            (&draft.parts[0].outcome, leadership.region, leadership.threshold.clone());
+        let build_body = || RequestBody::Release {
+            snapshot,
+            region,
+            progress: outcome.progress,
+            scope: draft.scope.clone(),
+        };
+        let topic = Topic::Release(snapshot, region);
+        let certified =
+            match leadership.is_eager && draft.scope.cells.is_none() && draft.scope.explicit.is_empty() {
+                true => runtime.poll_eager_certificate(topic, threshold, outcome, build_body),
+                false => runtime.poll_certificate(topic, threshold, outcome, build_body),
+            };
+        Some(certified?.to_certificate().signatures.clone())
+    }
+
+    pub fn advance_release(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        leadership: &Leadership<'_>,
+    ) {
+        let (mesh, timing, region) =
+            (runtime.environment.mesh.clone(), runtime.environment.timing, leadership.region);
+        let table = mesh.find_region_index(region).map(|index| computation.proposal.tables[index]);
+        let progress = describe_outcome(&mesh, computation, region, leadership.omits_iterations).0;
+        let context = Context {
+            now: runtime.environment.now,
+            version: (progress, table.unwrap_or_default()),
+            is_decided: computation.decision.is_some(),
+            is_complete: computation.evaluator.is_complete(),
+            is_due: poll_due_release(&mut runtime.environment, computation, region),
+            is_replaced: progress.round < runtime.get_latest_proposal().round,
+            omits_iterations: leadership.omits_iterations,
+            fetch_interval: timing.get_batch_interval(),
+            transit_time: timing.get_local_timeout(),
+        };
+        self.events
+            .drain(..)
+            .chain([Event::Advanced])
+            .for_each(|event| self.releaser.handle_event(&context, event));
+        match self.releaser.get_action(&context) {
+            Action::Idle => {}
+            Action::Wait(time) => _ = runtime.environment.poll_deadline(Timer::FetchRelease, time),
+            Action::Build(selection) => {
+                if let Some(draft) = build_draft(&runtime.environment, computation, leadership, &selection) {
+                    self.releaser.handle_event(&context, Event::Built(selection, draft));
+                    runtime.environment.request_pass();
+                }
+            }
+        }
+        let signatures = match self.releaser.get_state() {
+            State::Idle => None,
+            State::AwaitingDecision(draft) => {
+                draft.content.parts.iter_mut().for_each(|part| part.send_part(runtime, None));
+                None
+            }
+            State::Certifying(draft) => {
+                // The flood has the lowest priority, so it starts while the outcome is certified.
+                if draft.content.scope.explicit.is_empty() {
+                    runtime.flood_configuration(None);
+                }
+                Self::poll_signatures(runtime, computation.digest, leadership, &draft.content)
+            }
+        };
+        let is_served = |draft: &Draft, node| draft.parts.iter().any(|part| part.recipients.contains(&node));
+        if let Some(signatures) = signatures
+            && let Some(mut draft) = self.releaser.take_certified(&context, is_served)
+        {
+            draft.parts.iter_mut().for_each(|part| part.send_part(runtime, Some(&signatures)));
+            if draft.scope.explicit.is_empty() {
+                self.certified = Some((draft.parts, signatures));
+            }
+            runtime.environment.request_pass();
+        }
+        // A relay's failure becomes known only once a part has met it.
+        if let Some((parts, signatures)) =
+            self.certified.as_mut().filter(|_| self.releaser.is_in_transit(context.now))
+        {
+            parts.iter_mut().for_each(|part| part.send_part(runtime, Some(signatures)));
+        }
+        if let Some((proposer, id)) = self.releaser.take_fulfilled_request(&context) {
+            runtime.send_confirmation(proposer, id, ConfirmationStatus::Done);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Brings a device up to date in the same way after a loss, a restart or a partition.
+//!
+//! Invariant: whatever is fetched is named by a hash or carries a certificate, so any holder may serve it.
+
+mod decisions;
+pub(crate) mod outcomes;
+
+use alloc::vec::Vec;
+
+use crate::crypto::Digest;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
+use crate::runtime::Runtime;
+use crate::transport::Audience;
+use crate::wire::{Dependency, Item};
+use crate::{NodeId, ZoneId};
+
+pub(crate) use self::decisions::DecisionSync;
+
+/// Returns the members that may hold the state of `region`, in the order in which they are asked: this device's own site,
+/// the other sites, and then the former members, which may not have been superseded yet.
+pub(crate) fn list_region_holders(runtime: &Runtime, region: ZoneId) -> Vec<NodeId> {
+    let (mesh, node) = (&runtime.environment.mesh, runtime.environment.node);
+    let list_members = |sites: &crate::manifest::Sites| {
+        [
+            sites.find_site(node).map_or_else(Vec::new, |site| site.members.clone()),
+            sites.list_computing_members(),
+        ]
+        .concat()
+    };
+    let configurations = runtime.get_chain().list_configurations(mesh);
+    configurations
+        .flat_map(|(_, configuration)| list_members(configuration.get_sites(mesh, region)))
+        .collect()
+}
+
+/// A fetch that is repeated until its caller stops publishing it. It turns to the next holder after a refusal or silence.
+pub(crate) struct Fetch {
+    /// The hash by which a holder refuses it.
+    pub id: Digest,
+    pub dependencies: Vec<Dependency>,
+    /// They may repeat, and include this device.
+    pub holders: Vec<NodeId>,
+    /// What a holder may need before it can reply.
+    pub data: Vec<Item>,
+}
+
+impl Fetch {
+    /// Keeps the fetch published in this pass. Returns whether every reachable holder has been tried.
+    pub fn publish_fetch(self, runtime: &mut Runtime) -> bool {
+        let (Runtime { environment, rpc, .. }, topic) = (&mut *runtime, Topic::Fetch(self.id));
+        rpc.publish_topic(topic, self.id, || {
+            let mut holders = Vec::new();
+            for holder in self.holders {
+                holders.extend((holder != environment.node && !holders.contains(&holder)).then_some(holder));
+            }
+            let is_long = self
+                .dependencies
+                .iter()
+                .any(|dependency| matches!(dependency, Dependency::Table(_) | Dependency::TableDelta(..)));
+            OutboundRequest {
+                data: self.data,
+                policy: RetryPolicy {
+                    response_time: environment.timing.get_local_timeout() * is_long.into(),
+                    ..RetryPolicy::DEFAULT
+                },
+                ..OutboundRequest::new(Audience::Any, holders, Item::Fetch(self.dependencies))
+            }
+        });
+        runtime.has_tried_all(topic)
+    }
+}
