@@ -11,7 +11,7 @@ use crate::wire::{Guess, InputForecast, OperatorValues, Proposal, RegionSpeculat
 use crate::{NodeId, ZoneId};
 
 /// Limits what a corrupt leader can add to a proposal.
-const MAX_GUESS_BYTES: usize = 64;
+const MAX_GUESS_BYTES: usize = 1_000;
 
 /// Returns the upstream stage whose expansion the stage at `stage_index` reads.
 pub(crate) fn find_source(environment: &Environment, stage_index: usize) -> Option<usize> {

@@ -54,7 +54,7 @@ fn read_cycles(directory: &Path, node_count: usize) -> Vec<Inputs> {
 
 fn format_row(label: &str, rounds: &[Round]) -> String {
     let count_rounds =
-        |phase_count| rounds.iter().filter(|round| round.phase_count.min(2) == phase_count).count();
+        |phase_count| rounds.iter().filter(|round| round.phase_count.min(3) == phase_count).count();
     let compute_mean =
         |measure: &dyn Fn(&Round) -> usize| rounds.iter().map(measure).sum::<usize>() / rounds.len();
     let count_proposal_bytes = |round: &Round| {
@@ -68,10 +68,11 @@ fn format_row(label: &str, rounds: &[Round]) -> String {
     };
     let estimates = rounds.iter().flat_map(|round| round.estimates.iter().flatten());
     format!(
-        "| {label} | {} / {} / {} | {} | {} | {} | {} | {:.1} | {:.1e} |",
+        "| {label} | {} / {} / {} / {} | {} | {} | {} | {} | {:.1} | {:.1e} |",
         count_rounds(0),
         count_rounds(1),
         count_rounds(2),
+        count_rounds(3),
         compute_mean(&|round| round.summary_bytes.iter().sum::<usize>() / round.summary_bytes.len()),
         compute_mean(&|round| round.summary_bytes.iter().copied().max().unwrap_or(0)),
         rounds.iter().flat_map(|round| &round.retry_bytes).max().unwrap_or(&0),
@@ -99,7 +100,7 @@ fn main() {
         Vec::from_iter(fields.map(|field| field.default.or(settings[&field.name][cycle].as_f64())))
     };
     println!(
-        "| guess | rounds with 0 / 1 / more phases | summary, B | largest summary, B | largest retry, B | proposal, B | bits per answer | bound |"
+        "| guess | rounds with 0 / 1 / 2 / more phases | summary, B | largest summary, B | largest retry, B | proposal, B | bits per answer | bound |"
     );
     println!("| --- | --- | --- | --- | --- | --- | --- | --- |");
     for (label, has_previous, sampled_share, rain) in ROWS {

@@ -86,7 +86,6 @@ impl Evaluator {
             };
             let (conclusion, resolution) = stage.conclude(&context, &terms);
             let is_valid = match &conclusion.verdict {
-                Verdict::Retry(_) if terms.is_retry => false,
                 Verdict::Hit(payload) | Verdict::Retry(payload) | Verdict::Resume(payload) => {
                     payload.is_valid()
                 }

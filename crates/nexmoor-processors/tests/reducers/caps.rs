@@ -13,7 +13,7 @@ use crate::driver::{Driver, Inputs, StageRun};
 use crate::exact::{Exact, Response, check_bounds, find_level, to_exact};
 use crate::readings::{Distribution, build_level_workflow, create_generator};
 
-fn solve_by_progressive_filling(
+pub fn solve_by_progressive_filling(
     district: &District,
     mut responses: Vec<Response>,
     caps: &[Option<f64>],

@@ -240,7 +240,7 @@ impl Pipeline {
                 conclusions = self.conclude_stages(context, &regions, &round.estimates[0][0], Some(&surveys));
                 round.conclusions.clone_from(&conclusions);
             }
-            if let Some(Conclusion { verdict: Verdict::Retry(own), .. }) = &conclusions[index] {
+            while let Some(Conclusion { verdict: Verdict::Retry(own), .. }) = &conclusions[index] {
                 let mut guess = self.build_guess(parameters, Some(&round), None);
                 guess.stages[index] = Some(own.clone());
                 let regions = self.reduce_regions(context, std::slice::from_ref(&guess), inputs);
@@ -283,7 +283,7 @@ impl Pipeline {
             }
             Verdict::Resume(data) => Step::Sweep(Query { data, iteration: None }),
             Verdict::Miss => stage.begin(context, survey)?,
-            Verdict::Retry(_) => panic!("a retry has asked for another"),
+            Verdict::Retry(_) => unreachable!("the retries have ended"),
         };
         while let Step::Sweep(query) = &step {
             assert!(round.phase_count < Step::MAX_SWEEP_COUNT, "{query:?}");

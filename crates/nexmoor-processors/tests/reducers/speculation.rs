@@ -8,6 +8,8 @@ use num::ToPrimitive;
 use rand::Rng;
 
 use crate::allocation::{FAIRNESS, QUADRATIC, build_irrigation_responses, build_responses};
+use crate::caps::solve_by_progressive_filling;
+use crate::districts::District;
 use crate::exact::{Exact, check_bounds, find_level, to_exact};
 use crate::problem::{Matrix, Problem, Random, build_mesh};
 use crate::readings::{Distribution, build_level_workflow, compute_quota, create_generator, sample_normal};
@@ -18,14 +20,14 @@ type Inputs = Vec<Option<Vec<f64>>>;
 /// The side of the grid of devices, which has four regions.
 const SIDE: usize = 10;
 
-pub struct Valley {
-    pub pipeline: Pipeline,
+struct Valley {
+    pipeline: Pipeline,
     aquifer: Problem,
 }
 
 impl Valley {
     /// `workflow` ends with an allocation, whose shares are pumped from `aquifer`.
-    pub fn new(workflow: &str, aquifer: Problem) -> Self {
+    fn new(workflow: &str, aquifer: Problem) -> Self {
         let mut manifest = build_mesh(aquifer.side, 0, aquifer.period).into_manifest();
         let (mut spec, registry) = (aquifer.to_spec(), nexmoor_processors::build_registry());
         spec.upstream = vec![1];
@@ -46,7 +48,7 @@ impl Valley {
 
     /// Asserts that every bound of `round` holds for the exact `shares`, and is within the tolerance.
     #[track_caller]
-    pub fn check_answers(&self, round: &Round, shares: &[Exact]) {
+    fn check_answers(&self, round: &Round, shares: &[Exact]) {
         let bound = check_bounds(round.estimates[1].iter().zip(shares.chunks(1)), "shares");
         assert!(bound <= 1e-6, "a share has the bound {bound:e}");
         let sources = shares.iter().map(|share| Some(-share.to_f64().unwrap())).collect();
@@ -95,7 +97,7 @@ impl Valley {
         let forecast = self
             .pipeline
             .compute_forecast(previous.map_or(&vec![None; inputs.len()], |(table, _)| table), &arrived);
-        self.pipeline.build_guess(&[Some(quota)], previous.map(|(_, round)| round), Some(&forecast))
+        self.pipeline.build_guess(&[Some(quota); 256], previous.map(|(_, round)| round), Some(&forecast))
     }
 
     /// Returns the phases of a first round with a forecast, and of a repetition with a guess from its result.
@@ -112,7 +114,7 @@ fn sample_valley(seed: u64) -> Inputs {
 }
 
 /// Returns `inputs` with `change` of each device's index added to its moisture.
-pub fn change_moisture(inputs: &Inputs, mut change: impl FnMut(usize) -> f64) -> Inputs {
+fn change_moisture(inputs: &Inputs, mut change: impl FnMut(usize) -> f64) -> Inputs {
     let mut inputs = inputs.clone();
     for (index, input) in inputs.iter_mut().enumerate() {
         input.iter_mut().for_each(|input| input[0] = (input[0] + change(index)).clamp(0.0, 1.0));
@@ -214,6 +216,12 @@ fn a_free_resource_hits_and_an_infeasible_quota_names_its_devices() {
 }
 
 /// Set `NEXMOOR_TEST_SEEDS`, as in `100..200`, for a longer search.
+fn list_seeds(default_count: usize) -> std::ops::Range<usize> {
+    let seeds = std::env::var("NEXMOOR_TEST_SEEDS").unwrap_or(format!("0..{default_count}"));
+    let (first_seed, end_seed) = seeds.split_once("..").expect("NEXMOOR_TEST_SEEDS must be START..END");
+    first_seed.parse().unwrap()..end_seed.parse().unwrap()
+}
+
 #[test]
 fn all_kinds_of_readings_and_demands_settle() {
     let mut aquifer = Problem::build_aquifer(6, "direct");
@@ -222,9 +230,8 @@ fn all_kinds_of_readings_and_demands_settle() {
         |settings| build_level_workflow(settings).replace("level = \"moisture\"\nramp_width = 0.2", "");
     let workflows = [build_level_workflow(QUADRATIC), build_direct(QUADRATIC), build_direct(FAIRNESS)];
     let valleys = workflows.map(|workflow| Valley::new(&workflow, aquifer.clone()));
-    let (seeds, mut counts) = (std::env::var("NEXMOOR_TEST_SEEDS").unwrap_or("0..36".into()), [0; 8]);
-    let (first_seed, end_seed) = seeds.split_once("..").expect("NEXMOOR_TEST_SEEDS must be START..END");
-    for seed in first_seed.parse::<usize>().unwrap()..end_seed.parse().unwrap() {
+    let mut counts = [0; 8];
+    for seed in list_seeds(36) {
         let mut generator = create_generator(seed as u64);
         let mut inputs = Distribution::ALL[seed % 6].sample_inputs(&mut generator, 36);
         inputs.iter_mut().skip(1).filter(|_| generator.random_bool(0.1)).for_each(|input| *input = None);
@@ -327,4 +334,74 @@ fn a_damaged_guess_or_forecast_changes_no_answer() {
         }
     }
     assert!((1..100).contains(&hit_count), "{hit_count} hits");
+}
+
+/// Runs a first round and three later ones under the caps of `district`, and returns their phases.
+fn count_capped_phases(
+    district: &District,
+    mut table: Inputs,
+    caps: &mut [Option<f64>],
+    seed: u64,
+) -> Vec<usize> {
+    let mut aquifer = Problem::build_aquifer(table.len().isqrt(), "direct");
+    aquifer.constant.iter_mut().for_each(|recharge| *recharge *= 1e3);
+    let (valley, mut generator) =
+        (Valley::new(&district.build_workflow(QUADRATIC), aquifer), create_generator(seed));
+    let mut rounds: Vec<Round> = Vec::new();
+    for (rain, quota_factor) in [(0.0, 1.0), (0.0, 1.0), (0.0, 1.03), (0.05, 1.0)] {
+        let half = table.len() / 2;
+        let inputs = change_moisture(&table, |index| {
+            0.002 * sample_normal(&mut generator) + rain * f64::from(index < half)
+        });
+        caps[0] = caps[0].map(|quota| quota * quota_factor);
+        let guess =
+            valley.forecast_guess(rounds.last().map(|round| (&table, round)), &inputs, caps[0].unwrap());
+        let round = valley.pipeline.run_round(&inputs, caps, &[guess]).unwrap();
+        valley.check_answers(
+            &round,
+            &solve_by_progressive_filling(district, build_irrigation_responses(&inputs, QUADRATIC), caps),
+        );
+        rounds.push(round);
+        table = inputs;
+    }
+    rounds.iter().map(|round| round.phase_count).collect()
+}
+
+#[test]
+fn nested_caps_hit_after_a_first_round_and_a_closed_farm_gets_nothing() {
+    let (mut generator, mut inputs) = (create_generator(10), sample_valley(10));
+    let district = District::generate(&mut generator, (0..100).collect(), &[2, 3]);
+    district.groups[3].iter().for_each(|device| inputs[*device].as_mut().unwrap()[2] = 0.0);
+    let mut caps = district.sample_caps(&inputs, || generator.random_range(0.5..1.0));
+    (caps[0], caps[3]) = (Some(compute_quota(&inputs, 0.55)), Some(0.0));
+    let phase_counts = count_capped_phases(&district, inputs, &mut caps, 10);
+    assert!(matches!(phase_counts[..], [1 | 2, 0, 0, 0 | 1]), "{phase_counts:?}");
+}
+
+#[test]
+fn all_kinds_of_readings_settle_under_caps() {
+    let mut counts = [0; 8];
+    for seed in list_seeds(12) {
+        let mut generator = create_generator(seed as u64);
+        let mut inputs = Distribution::ALL[seed % 6].sample_inputs(&mut generator, 36);
+        inputs.iter_mut().skip(1).filter(|_| generator.random_bool(0.1)).for_each(|input| *input = None);
+        let district = District::generate(&mut generator, (0..36).collect(), &[2, 2][..1 + seed / 6 % 2]);
+        let mut caps = district.sample_caps(&inputs, || generator.random_range(0.1..1.3));
+        count_capped_phases(&district, inputs, &mut caps, seed as u64)
+            .into_iter()
+            .for_each(|count| counts[count] += 1);
+    }
+    println!("rounds by their number of phases: {counts:?}");
+    assert!(counts[0] + counts[1] > counts[2..].iter().sum(), "{counts:?}");
+}
+
+#[test]
+fn a_cap_below_the_minimums_is_named_without_a_retry() {
+    let (inputs, district) =
+        (sample_valley(11), District { groups: vec![(0..100).collect(), (20..70).collect()] });
+    let valley = Valley::new(&district.build_workflow(QUADRATIC), Problem::build_aquifer(SIDE, "direct"));
+    let quota = compute_quota(&inputs, 0.5);
+    let guess = valley.forecast_guess(None, &inputs, quota);
+    let error = valley.pipeline.run_round(&inputs, &[Some(quota), Some(1.0)], &[guess]).unwrap_err();
+    assert!(error.reason == Reason::Infeasible && error.message.contains("above cap_1 = 1"), "{error}");
 }

@@ -30,7 +30,7 @@ use nexmoor_core::stage::{Algorithm, Factory, Reducer, SettingError, Settings, S
 
 use self::bisection::Bisection;
 use self::breakpoints::BreakpointSearch;
-use self::caps::CappedAllocation;
+use self::caps::{CappedAllocation, CappedSpeculation};
 pub use self::cost::{BuiltInCost, ConvexCost};
 use self::groups::GroupTree;
 use self::infeasibility::DiagnosedAllocation;
@@ -60,11 +60,14 @@ fn build_allocation(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>,
         return build_allocation_with_cost(settings, cost);
     }
     let problem = Arc::new(Problem::from_settings(settings)?);
-    if problem.tree.has_caps() {
-        let method = Arc::new(CappedAllocation { problem: problem.clone(), cost });
-        return Ok(Arc::new(DiagnosedAllocation { problem, method, speculation: None }));
-    }
     let search = BreakpointSearch::new(mesh, spec, problem.clone(), cost);
+    if problem.tree.has_caps() {
+        let allocation = CappedAllocation { problem: problem.clone(), cost };
+        let speculation = (search.can_speculate() && cost == BuiltInCost::Quadratic).then(|| {
+            Box::new(CappedSpeculation { search, allocation: allocation.clone() }) as Box<dyn Speculation>
+        });
+        return Ok(Arc::new(DiagnosedAllocation { problem, method: Arc::new(allocation), speculation }));
+    }
     let speculation = search.can_speculate().then(|| Box::new(search.clone()) as Box<dyn Speculation>);
     Ok(Arc::new(DiagnosedAllocation { problem, method: search.into_algorithm(spec), speculation }))
 }

@@ -9,6 +9,7 @@ mod curve;
 mod encoding;
 mod range;
 mod solver;
+mod speculation;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -22,6 +23,7 @@ use self::curve::{Curve, IndexedCurve};
 use self::encoding::ZoneCurves;
 use self::range::PriceRange;
 use self::solver::Solver;
+pub(super) use self::speculation::CappedSpeculation;
 use super::groups::GroupTree;
 use super::infeasibility::build_diagnosis_step;
 use super::ramp::Ramp;
@@ -60,6 +62,7 @@ type Solution = (PriceTable, f32);
 /// The first phase's query is `None`.
 type NextStep = Outcome<Option<PriceTable>, Solution>;
 
+#[derive(Clone)]
 pub(super) struct CappedAllocation {
     pub problem: Arc<Problem>,
     pub cost: BuiltInCost,
@@ -185,10 +188,12 @@ impl Algorithm for CappedAllocation {
         &self,
         context: &Context<'_>,
         result: &Payload,
-        _cell_result: &Payload,
+        cell_result: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         let (tree, (table, largest_share)) = (&self.problem.tree, Solution::from_payload(result)?);
+        // After a hit, each cell has the prices of its own groups.
+        let table = if cell_result.bytes.is_empty() { table } else { PriceTable::from_payload(cell_result)? };
         let mut share = Ball::ZERO;
         if member.input.is_some() {
             let (ramp, range) = (

@@ -90,8 +90,9 @@ impl<'a> Solver<'a> {
         }
     }
 
-    /// Returns, for each group, a range within its curve's that contains an optimal price of its own devices.
-    pub(super) fn enclose_prices(&self) -> Vec<PriceRange> {
+    /// Returns, for each group, a range that contains an optimal price of its own devices, if the curves are constant
+    /// outside their ranges.
+    pub(super) fn enclose_unrestricted_prices(&self) -> Vec<PriceRange> {
         let select_restrictive = if self.is_falling { f64::max } else { f64::min };
         let mut prices: Vec<PriceRange> = Vec::with_capacity(self.curves.len());
         for (index, group) in self.tree.groups.iter().enumerate() {
@@ -102,10 +103,15 @@ impl<'a> Solver<'a> {
                 high: select_restrictive(own.high, inherited.high),
             });
         }
+        prices
+    }
+
+    /// Returns, for each group, a range within its curve's that contains an optimal price of its own devices.
+    pub(super) fn enclose_prices(&self) -> Vec<PriceRange> {
         let clamp_range = |(prices, curve): (PriceRange, &IndexedCurve)| PriceRange {
             low: curve.range.clamp_price(prices.low),
             high: curve.range.clamp_price(prices.high),
         };
-        prices.into_iter().zip(self.curves).map(clamp_range).collect()
+        self.enclose_unrestricted_prices().into_iter().zip(self.curves).map(clamp_range).collect()
     }
 }

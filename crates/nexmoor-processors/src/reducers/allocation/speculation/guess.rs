@@ -36,16 +36,35 @@ impl Interval {
         Self { center: rounded.unwrap_or(center), radius: round_bound_up(radius) }
     }
 
-    pub(super) fn to_ball(self) -> Ball {
+    /// Returns the interval from `low` to `high`, within rounding.
+    pub fn from_ends([low, high]: [f64; 2]) -> Self {
+        Self { center: low.midpoint(high), radius: (high - low) / 2.0 }
+    }
+
+    /// Returns an interval with a short encoding that covers the one between `ends`.
+    pub fn cover_ends(ends: [f64; 2]) -> Self {
+        let Self { center, radius } = Self::from_ends(ends);
+        Self::new_rounded(center, radius * 1.1)
+    }
+
+    /// Returns the likely references of a later round without a forecast.
+    pub fn around_reference(mesh: &Mesh, reference: f64, ramp_width: f64) -> Self {
+        Self::new_rounded(
+            reference,
+            ramp_width * (REFERENCE_DRIFT + MIN_REFERENCE_MARGIN / mesh.get_node_count() as f64),
+        )
+    }
+
+    pub fn to_ball(self) -> Ball {
         Ball::from(self.center).widen_by(self.radius)
     }
 
     /// Returns the position of the midpoint of `value`, from -1 to 1 inside the interval.
-    pub(super) fn get_coordinate(self, value: Ball) -> f64 {
+    pub fn get_coordinate(self, value: Ball) -> f64 {
         if self.radius == 0.0 { 0.0 } else { (value - self.center.into()).get_value() / self.radius }
     }
 
-    pub(super) fn contains(self, value: Ball) -> bool {
+    pub fn contains(self, value: Ball) -> bool {
         (value - self.center.into()).get_max_magnitude() <= self.radius
     }
 }
@@ -62,7 +81,7 @@ impl PayloadValue for Interval {
 
 /// The references and the prices that a region's reduction covers. No price is below 0.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct GuessBox {
+pub(in crate::reducers::allocation) struct GuessBox {
     pub reference: Interval,
     pub price: Interval,
 }
@@ -155,9 +174,8 @@ impl Tangent {
         let (count, price) =
             (mesh.get_node_count() as f64, self.enclose_price(quota, mesh.get_node_count() as u32, 0.0));
         let noise = self.get_price_scale() * PRICE_NOISE / libm::sqrt(count);
-        let drift = ramp_width * (REFERENCE_DRIFT + MIN_REFERENCE_MARGIN / count);
         GuessBox {
-            reference: Interval::new_rounded(self.reference.into(), drift),
+            reference: Interval::around_reference(mesh, self.reference.into(), ramp_width),
             price: Interval::new_rounded(price.center, price.radius + noise),
         }
     }

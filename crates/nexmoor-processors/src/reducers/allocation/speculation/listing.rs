@@ -7,13 +7,15 @@ use nexmoor_core::wire::{decode_integers, encode_integers};
 
 use crate::reducers::allocation::problem::Operands;
 
+/// Keeps a listing of 64-bit inputs within one payload.
+pub(in crate::reducers::allocation) const MAX_LISTED_COUNT: usize = 400;
 /// A column with more decimals than this travels as `f64` values.
 const MAX_DECIMAL_COUNT: u8 = 9;
 const MALFORMED: &str = "the listed devices are malformed";
 
 /// Each device's position in its region, ascending, and its operands.
 #[derive(Debug, Default, PartialEq)]
-pub(super) struct Listing(pub Vec<(usize, Operands)>);
+pub(in crate::reducers::allocation) struct Listing(pub Vec<(usize, Operands)>);
 
 fn decode_decimal(integer: u64, decimal_count: u8) -> f64 {
     integer as f64 / 10_u64.pow(decimal_count.into()) as f64

@@ -7,6 +7,7 @@ mod forecast;
 mod guess;
 mod listing;
 mod region;
+mod shares;
 mod total;
 
 use alloc::vec::Vec;
@@ -19,9 +20,11 @@ use nexmoor_core::stage::{
 };
 
 use self::forecast::Forecast;
-pub(super) use self::guess::Interval;
-use self::guess::{GuessBox, Tangent};
+use self::guess::Tangent;
+pub(super) use self::guess::{GuessBox, Interval};
+pub(super) use self::listing::{Listing, MAX_LISTED_COUNT};
 use self::region::RegionTotal;
+pub(super) use self::shares::{ListedDevice, estimate_listed_total};
 use self::total::MeshTotal;
 use super::breakpoints::BreakpointSearch;
 use super::groups::ROOT_GROUP;
@@ -34,7 +37,7 @@ use crate::reducers::Ball;
 /// The floating-point operations on balls for one device, for a simulated processor's time.
 const OPERATIONS_PER_DEVICE: usize = 3_000;
 
-fn record_devices(device_count: usize) {
+pub(super) fn record_devices(device_count: usize) {
     record_work(Work::FloatOperation, OPERATIONS_PER_DEVICE * device_count);
 }
 
@@ -47,8 +50,13 @@ impl BreakpointSearch {
         }
     }
 
+    /// Returns the width of the demand's ramp, or 0 if the demand has no reference.
+    pub(super) fn get_ramp_width(&self) -> f64 {
+        self.get_sketchable_rule().map_or(0.0, |rule| rule.ramp_width)
+    }
+
     /// Returns the reference of the round, or 0 if the demand has none.
-    fn read_reference(&self, common: &Member<'_>) -> Option<Ball> {
+    pub(super) fn read_reference(&self, common: &Member<'_>) -> Option<Ball> {
         let Some(rule) = self.get_sketchable_rule() else { return Some(Ball::ZERO) };
         Some(rule.reference.read_scalar(common).ok()?.into())
     }
@@ -130,7 +138,7 @@ impl Speculation for BreakpointSearch {
         forecast: Option<&Payload>,
     ) -> Option<Payload> {
         let quota = self.problem.get_cap(context, ROOT_GROUP).ok()?;
-        let ramp_width = self.get_sketchable_rule().map_or(0.0, |rule| rule.ramp_width);
+        let ramp_width = self.get_ramp_width();
         let guess = match forecast {
             Some(forecast) => {
                 Forecast::from_payload(forecast).ok()?.build_box(self.cost, ramp_width, quota)?

@@ -6,21 +6,17 @@ use nexmoor_core::impl_payload_value;
 use nexmoor_core::stage::Expansion;
 
 use super::guess::GuessBox;
-use super::listing::Listing;
+use super::listing::{Listing, MAX_LISTED_COUNT};
 use super::record_devices;
 use crate::reducers::Ball;
-use crate::reducers::allocation::BuiltInCost;
 use crate::reducers::allocation::breakpoints::BreakpointSearch;
 use crate::reducers::allocation::problem::Operands;
-use crate::reducers::allocation::ramp::Ramp;
 use crate::reducers::allocation::solution::Totals;
 use crate::reducers::short_real::round_bound_up;
 
 /// A region lists this many devices, and one in [`LISTED_DIVISOR`] more.
 const BASE_LISTED_COUNT: usize = 16;
 const LISTED_DIVISOR: usize = 4;
-/// Keeps a listing of 64-bit inputs within one payload.
-const MAX_LISTED_COUNT: usize = 400;
 /// A region halves the box at most this often to respect its limit.
 const MAX_HALVING_COUNT: u8 = 6;
 
@@ -47,51 +43,6 @@ impl_payload_value!(RegionTotal {
     steepest_slope,
     listing
 });
-
-impl BreakpointSearch {
-    pub(super) fn build_ramp(&self, operands: &Operands, reference: Ball) -> Option<Ramp> {
-        self.cost.build_ramp(&self.problem.build_claim(operands, reference)).ok()
-    }
-
-    /// Returns a device's share at the center of `guess`. A listed device's correction refers to it.
-    pub(super) fn compute_center_share(&self, operands: &Operands, guess: &GuessBox) -> Option<Ball> {
-        Some(
-            self.build_ramp(operands, guess.reference.center.into())?
-                .compute_share(guess.price.center.into()),
-        )
-    }
-
-    /// Returns the slopes of a share in the reference and the price, unless it may have a breakpoint in `guess`.
-    fn find_slopes(&self, operands: &Operands, ramp: &Ramp, guess: &GuessBox) -> Option<[Ball; 2]> {
-        let ([low, high], [_, minimum, maximum, level]) = (guess.get_price_ends(), operands.map(Ball::from));
-        let is_at_most = |first: Ball, second: Ball| (first - second).get_upper_bound() <= 0.0;
-        let (mut intercept, mut reference_slope) = (ramp.intercept, Some(Ball::ZERO));
-        let rule = self.get_sketchable_rule();
-        if let Some(rule) = rule {
-            // A fraction below 0 gives the minimum at every price, whether it is clamped or not.
-            let (range, width) = (maximum - minimum, Ball::from(rule.ramp_width));
-            let fraction = Ball::from(0.5) + (guess.reference.to_ball() - level) / width;
-            intercept = minimum + range * fraction.min(Ball::ONE);
-            if !is_at_most(Ball::ONE, fraction) {
-                reference_slope = is_at_most(fraction, Ball::ONE).then(|| range / width);
-            }
-        }
-        let ends = [low, high].map(|price| intercept + ramp.slope * price.into());
-        // No price raises a quadratic share above the demand.
-        let has_upper_limit =
-            self.cost != BuiltInCost::Quadratic || (rule.is_none() && !is_at_most(intercept, ramp.upper));
-        let is_constant = is_at_most(maximum, minimum)
-            || is_at_most(ramp.upper, ramp.lower)
-            || ends.iter().all(|end| is_at_most(*end, ramp.lower))
-            || (has_upper_limit && ends.iter().all(|end| is_at_most(ramp.upper, *end)));
-        let is_inside =
-            |end: &Ball| is_at_most(ramp.lower, *end) && (!has_upper_limit || is_at_most(*end, ramp.upper));
-        match is_constant {
-            true => Some([Ball::ZERO; 2]),
-            false => reference_slope.filter(|_| ends.iter().all(is_inside)).map(|slope| [slope, ramp.slope]),
-        }
-    }
-}
 
 impl RegionTotal {
     /// Reduces the devices with `operands` on the largest part of `guess` that lists few enough of them.

@@ -2,17 +2,16 @@
 
 use alloc::vec::Vec;
 
-use nexmoor_core::NodeId;
 use nexmoor_core::stage::{Context, Payload, PayloadValue, Resolution};
 
 use super::guess::{GuessBox, Tangent};
 use super::record_devices;
 use super::region::RegionTotal;
+use super::shares::{ListedDevice, estimate_listed_total};
 use crate::reducers::Ball;
 use crate::reducers::allocation::BuiltInCost;
 use crate::reducers::allocation::bracket::{Bracket, HIGHEST_PRICE};
 use crate::reducers::allocation::breakpoints::BreakpointSearch;
-use crate::reducers::allocation::ramp::Ramp;
 use crate::reducers::allocation::solution::{Solution, Totals};
 use crate::reducers::allocation::summary::{Summary, Window};
 use crate::reducers::short_real::ShortPair;
@@ -21,12 +20,6 @@ use crate::reducers::short_real::ShortPair;
 const ROOT_WINDOW: f64 = 1e-9;
 /// A sum of upper limits with a larger relative radius still depends on the reference.
 const MAX_LIMIT_RADIUS: f64 = 1e-14;
-
-struct ListedDevice {
-    node: NodeId,
-    ramp: Ramp,
-    center_share: Ball,
-}
 
 pub(super) struct MeshTotal {
     cost: BuiltInCost,
@@ -78,11 +71,12 @@ impl MeshTotal {
             search.problem.admits_total(region.value, nodes.len()).then_some(())?;
             record_devices(region.listing.0.len());
             for (position, operands) in &region.listing.0 {
-                total.listed.push(ListedDevice {
-                    node: *nodes.get(*position).filter(|_| search.problem.admits_operands(operands))?,
-                    ramp: search.build_ramp(operands, reference)?,
-                    center_share: search.compute_center_share(operands, &guess)?,
-                });
+                total.listed.push(search.build_listed_device(
+                    *nodes.get(*position)?,
+                    operands,
+                    &guess,
+                    reference,
+                )?);
             }
             let [low, high] = guess.get_price_ends();
             total.ends = [total.ends[0].max(low), total.ends[1].min(high)];
@@ -112,15 +106,7 @@ impl MeshTotal {
 
     /// Returns the total share and its slope at `price`, without a bound.
     fn estimate_total(&self, price: f64) -> (f64, f64) {
-        let affine =
-            (self.intercept.get_value() + self.price_slope.get_value() * price, self.price_slope.get_value());
-        self.listed.iter().fold(affine, |(total, total_slope), ListedDevice { ramp, .. }| {
-            let [intercept, slope, lower, upper] =
-                [ramp.intercept, ramp.slope, ramp.lower, ramp.upper].map(Ball::get_value);
-            let share = intercept + slope * price;
-            let is_inside = lower < share && share <= upper;
-            (total + share.min(upper).max(lower), total_slope + if is_inside { slope } else { 0.0 })
-        })
+        estimate_listed_total((self.intercept, self.price_slope), &self.listed, price)
     }
 
     /// Returns the price between the ends whose estimated total is nearest to `quota`.
@@ -195,9 +181,6 @@ impl MeshTotal {
         let get_coordinates = |guess: &GuessBox| {
             Vec::from([guess.reference.get_coordinate(self.reference), guess.price.get_coordinate(price)])
         };
-        let get_correction = |device: &ListedDevice| {
-            (device.node, (device.ramp.compute_share(price) - device.center_share).to_bounded())
-        };
         // All slopes of one kind have the same sign, so their sum bounds each.
         let reference_slope = self.reference_slope.get_max_magnitude();
         let reach = self.boxes.iter().fold(0.0, |reach: f64, guess| {
@@ -208,7 +191,7 @@ impl MeshTotal {
         });
         Some(Resolution {
             coordinates: self.boxes.iter().map(get_coordinates).collect(),
-            corrections: self.listed.iter().map(get_correction).collect(),
+            corrections: self.listed.iter().map(|device| device.compute_correction(price)).collect(),
             absolute_error: (1.0 + 8.0 * f64::EPSILON)
                 * (total_error + reference_slope * self.reference.get_radius() + 4.0 * f64::EPSILON * reach),
         })

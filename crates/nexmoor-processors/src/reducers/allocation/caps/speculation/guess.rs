@@ -1,0 +1,140 @@
+//! The guess under caps, and what a round predicts for the next one.
+
+use alloc::vec;
+use alloc::vec::Vec;
+
+use nexmoor_core::impl_payload_value;
+use nexmoor_core::stage::{Payload, PayloadReader, PayloadValue, StageError};
+use nexmoor_core::wire::{decode_integers, encode_integers};
+
+use crate::reducers::allocation::bracket::HIGHEST_PRICE;
+use crate::reducers::allocation::groups::GroupTree;
+use crate::reducers::allocation::speculation::{GuessBox, Interval};
+
+/// The ends of the boxes are multiples of the smallest width divided by this.
+const STEP_DIVISOR: f64 = 8.0;
+/// No end takes more steps than this, so that 255 groups take under 1,000 bytes.
+const MAX_STEP_COUNT: f64 = 4_000.0;
+/// The error of the predicted total at another quota, per unit of the quota's change.
+const QUOTA_CHANGE_ERROR: f64 = 0.15;
+
+/// For each group but the root: the likely prices at which its total meets its cap, whatever its parent's price is.
+#[derive(Clone, Default)]
+pub(super) struct GroupPrices {
+    step: f32,
+    /// The lowest price and the width, in steps. A width of 0 stands for a cap that equals the minimums.
+    multiples: [Vec<u64>; 2],
+}
+
+impl GroupPrices {
+    pub fn from_ends(ends: &[[f64; 2]]) -> Self {
+        let finite = || ends.iter().filter(|[_, high]| *high < HIGHEST_PRICE);
+        let widths = finite().map(|[low, high]| high - low).filter(|width| *width > 0.0);
+        let highest = finite().map(|[_, high]| *high).fold(0.0, f64::max);
+        let step = (widths.fold(highest, f64::min) / STEP_DIVISOR).max(highest / MAX_STEP_COUNT) as f32;
+        let encode_ends = |[low, high]: &[f64; 2]| {
+            let [first, last] =
+                [libm::floor(low / f64::from(step)) as u64, libm::ceil(high / f64::from(step)) as u64];
+            if *high < HIGHEST_PRICE { [first, last.saturating_sub(first).max(1)] } else { [0; 2] }
+        };
+        Self {
+            step,
+            multiples: [0, 1].map(|index| ends.iter().map(|ends| encode_ends(ends)[index]).collect()),
+        }
+    }
+
+    /// Returns the lowest and the highest price of the group at `index`. A group without an entry is not binding.
+    fn get_ends(&self, index: usize) -> [f64; 2] {
+        match self.multiples.each_ref().map(|multiples| multiples.get(index).copied()) {
+            [Some(_), Some(0)] => [HIGHEST_PRICE; 2],
+            [Some(first), Some(width)] => {
+                [first, first.saturating_add(width)].map(|count| count as f64 * f64::from(self.step))
+            }
+            _ => [0.0; 2],
+        }
+    }
+}
+
+impl PayloadValue for GroupPrices {
+    fn write_to(&self, payload: &mut Payload) {
+        let mut bytes = Vec::new();
+        self.multiples.iter().for_each(|multiples| encode_integers(multiples, &mut bytes));
+        (self.step, self.multiples[0].len() as u8, bytes).write_to(payload);
+    }
+
+    fn read_from(reader: &mut PayloadReader<'_>) -> Result<Self, StageError> {
+        let (step, count, bytes): (f32, u8, Vec<u8>) = reader.read_value()?;
+        let mut bytes = &bytes[..];
+        let [first, widths] = [(); 2]
+            .map(|()| decode_integers(count.into(), &mut bytes).ok_or("the groups' prices are malformed"));
+        Ok(Self { step, multiples: [first?, widths?] })
+    }
+}
+
+pub(super) struct CappedGuess {
+    /// The reference, and the price of the quota.
+    pub uncapped: GuessBox,
+    pub groups: GroupPrices,
+    /// The number of retries in this round, this one included.
+    pub retry_count: u8,
+}
+
+impl_payload_value!(CappedGuess { uncapped, groups, retry_count });
+
+impl CappedGuess {
+    /// Returns the box of each group's own devices, which pay the highest price on the path to the root.
+    pub fn list_boxes(&self, tree: &GroupTree) -> Option<Vec<GuessBox>> {
+        let mut boxes = vec![self.uncapped];
+        for (index, group) in tree.groups.iter().skip(1).enumerate() {
+            let (own, inherited) = (self.groups.get_ends(index), boxes[group.parent?].get_price_ends());
+            let [low, high] = [0, 1].map(|end| own[end].max(inherited[end]));
+            let price = if low == inherited[0] && high == inherited[1] {
+                boxes[group.parent?].price
+            } else {
+                Interval::from_ends([low, high])
+            };
+            boxes.push(GuessBox { price, ..self.uncapped });
+        }
+        boxes.iter().all(GuessBox::is_valid).then_some(boxes)
+    }
+}
+
+/// What a round expects of the next one, whose inputs and quota are unknown. A round without a guess knows only the reference.
+#[derive(Default)]
+pub(super) struct Prediction {
+    pub reference: f32,
+    pub groups: GroupPrices,
+    /// Prices of the quota, ascending, each with the total share at that price.
+    pub totals: Vec<(f32, f32)>,
+    /// The round's total share, and the likely error of a predicted total near it.
+    pub total: f32,
+    pub total_error: f32,
+}
+
+impl_payload_value!(Prediction { reference, groups, totals, total, total_error });
+
+impl Prediction {
+    /// Returns the lowest price whose total is at most `quota`, or the last price.
+    fn interpolate_price(&self, quota: f32) -> f64 {
+        let index = self.totals.iter().position(|(_, total)| *total <= quota);
+        match index
+            .map(|index| (index.checked_sub(1).map(|previous| self.totals[previous]), self.totals[index]))
+        {
+            Some((Some((low, above)), (high, below))) => {
+                (low + (high - low) * (above - quota) / (above - below)).into()
+            }
+            Some((None, _)) => 0.0,
+            None => self.totals.last().map_or(0.0, |(price, _)| (*price).into()),
+        }
+    }
+
+    pub fn into_guess(self, reference: Interval, quota: f64) -> CappedGuess {
+        let error = f64::from(self.total_error) + QUOTA_CHANGE_ERROR * (quota - f64::from(self.total)).abs();
+        let [low, high] = [quota + error, quota - error].map(|total| self.interpolate_price(total as f32));
+        CappedGuess {
+            uncapped: GuessBox { reference, price: Interval::cover_ends([low, high]) },
+            groups: self.groups,
+            retry_count: 0,
+        }
+    }
+}

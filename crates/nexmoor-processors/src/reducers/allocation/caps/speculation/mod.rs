@@ -1,0 +1,222 @@
+//! Finds the prices under caps without a phase, from a guessed box of the reference and of every group's price.
+//!
+//! A region sends one affine total for each of its groups, and lists the devices with a breakpoint. The root solves with
+//! curves that are constant outside the boxes. If every price lies in its box, that is also the optimum of the true curves.
+
+mod estimate;
+mod guess;
+mod region;
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use nexmoor_core::stage::{
+    Conclusion, Context, Expansion, InputSample, Member, Payload, PayloadValue, Resolution, SpeculatedTerms,
+    Speculation, StageError, Verdict,
+};
+use nexmoor_core::{Mesh, ZoneId};
+
+use self::estimate::Estimator;
+use self::guess::{CappedGuess, Prediction};
+use self::region::{CappedRegion, GroupTotal};
+use super::curve::IndexedCurve;
+use super::range::PriceRange;
+use super::solver::Solver;
+use super::{CappedAllocation, PriceTable, Solution};
+use crate::reducers::Ball;
+use crate::reducers::allocation::breakpoints::BreakpointSearch;
+use crate::reducers::allocation::infeasibility::build_diagnosis_query;
+use crate::reducers::allocation::solution::bound_largest_share;
+use crate::reducers::allocation::speculation::{GuessBox, Interval};
+
+/// Each retry extrapolates from nearer boxes. After this many, the phases send every breakpoint.
+const MAX_RETRY_COUNT: u8 = 2;
+
+/// The prediction for the next round, and after a hit the prices.
+type State = (Option<Prediction>, PriceTable);
+
+pub(in crate::reducers::allocation) struct CappedSpeculation {
+    /// The same allocation without its caps.
+    pub search: BreakpointSearch,
+    pub allocation: CappedAllocation,
+}
+
+fn get_middle(range: PriceRange) -> Ball {
+    Ball::from_interval(range.low, range.high)
+}
+
+impl CappedSpeculation {
+    /// Returns the innermost groups of the devices in `zone`, ascending.
+    fn list_groups(&self, mesh: &Mesh, zone: ZoneId) -> Vec<usize> {
+        let groups =
+            mesh.get_zone_nodes(zone).iter().map(|node| self.search.problem.tree.get_innermost_group(*node));
+        BTreeSet::from_iter(groups).into_iter().collect()
+    }
+
+    /// Returns the point in each region's boxes at which the shares are those of `prices`.
+    fn resolve_shares(
+        &self,
+        mesh: &Mesh,
+        (totals, boxes): (&[GroupTotal], &[Vec<GuessBox>]),
+        reference: Ball,
+        prices: &[PriceRange],
+    ) -> Resolution {
+        let list_coordinates = |(region, boxes): (&ZoneId, &Vec<GuessBox>)| {
+            let groups = self.list_groups(mesh, *region).into_iter();
+            let prices = groups.map(|group| boxes[group].price.get_coordinate(get_middle(prices[group])));
+            [boxes[0].reference.get_coordinate(reference)].into_iter().chain(prices).collect()
+        };
+        let corrections = totals.iter().zip(prices).flat_map(|(total, range)| {
+            total.listed.iter().map(|device| device.compute_correction(get_middle(*range)))
+        });
+        // All slopes of one kind have the same sign, so a group's sum bounds each of its devices'.
+        let bound_error = |(group, total): (usize, &GroupTotal)| {
+            let slopes = [total.reference_slope, total.price_slope].map(Ball::get_max_magnitude);
+            let reaches = boxes.iter().map(|boxes| {
+                slopes[0] * boxes[group].reference.radius + slopes[1] * boxes[group].price.radius
+            });
+            slopes[0] * reference.get_radius()
+                + slopes[1] * get_middle(prices[group]).get_radius()
+                + 4.0 * f64::EPSILON * reaches.fold(0.0, f64::max)
+        };
+        Resolution {
+            coordinates: mesh.get_regions().iter().zip(boxes).map(list_coordinates).collect(),
+            corrections: corrections.collect(),
+            absolute_error: (1.0 + 8.0 * f64::EPSILON)
+                * totals.iter().enumerate().map(bound_error).fold(0.0, f64::max),
+        }
+    }
+
+    fn conclude_round(
+        &self,
+        context: &Context<'_>,
+        terms: &SpeculatedTerms<'_>,
+    ) -> Option<(Conclusion, Option<Resolution>)> {
+        let (tree, reference) = (&self.search.problem.tree, self.search.read_reference(&terms.common)?);
+        let caps = self.allocation.read_caps(context).ok()?;
+        let Some((totals, boxes)) = self.add_regions(context, &terms.regions, reference) else {
+            let prediction = Prediction { reference: reference.get_value() as f32, ..Prediction::default() };
+            let state: State = (Some(prediction), PriceTable::default());
+            return Some((Conclusion { verdict: Verdict::Miss, state: state.to_payload() }, None));
+        };
+        let estimator = Estimator::new(tree, &totals, &caps);
+        let build_conclusion = |verdict, table| {
+            let state: State = (estimator.predict_round(reference).filter(|_| !terms.is_retry), table);
+            Conclusion { verdict, state: state.to_payload() }
+        };
+        let curves =
+            Vec::from_iter(totals.iter().map(|total| IndexedCurve::new(total.build_curve(), total.range)));
+        let solver = Solver::new(tree, &curves, caps.clone(), self.search.cost);
+        if let Some(group) = solver.find_infeasible_group() {
+            return Some((
+                build_conclusion(Verdict::Resume(build_diagnosis_query(group)), PriceTable::default()),
+                None,
+            ));
+        }
+        let is_exact = boxes.iter().all(|boxes| boxes[0].reference.contains(reference));
+        let is_inside = |(prices, GroupTotal { range, .. }): (&PriceRange, &GroupTotal)| {
+            range.low <= prices.low && prices.high <= range.high
+        };
+        let prices = is_exact.then(|| solver.enclose_unrestricted_prices());
+        if let Some(prices) = prices.filter(|prices| prices.iter().zip(&totals).all(is_inside)) {
+            let result: Solution =
+                (PriceTable::default(), bound_largest_share(context, solver.compute_optimal_total()));
+            let conclusion =
+                build_conclusion(Verdict::Hit(result.to_payload()), PriceTable::from_ranges(tree, &prices));
+            return Some((
+                conclusion,
+                Some(self.resolve_shares(context.mesh, (&totals, &boxes), reference, &prices)),
+            ));
+        }
+        let (guess, _) = (*terms.regions.first()?)?;
+        let retry_count = if terms.is_retry { CappedGuess::from_payload(guess).ok()?.retry_count } else { 0 };
+        let retry =
+            estimator.plan_retry(reference, retry_count + 1).filter(|_| retry_count < MAX_RETRY_COUNT);
+        let verdict = retry.map_or(Verdict::Miss, |guess| Verdict::Retry(guess.to_payload()));
+        Some((build_conclusion(verdict, PriceTable::default()), None))
+    }
+}
+
+impl Speculation for CappedSpeculation {
+    fn forecast(&self, context: &Context<'_>, samples: &[InputSample<'_>]) -> Option<Payload> {
+        self.search.forecast(context, samples)
+    }
+
+    fn merge_forecasts(&self, context: &Context<'_>, forecasts: &[&Payload]) -> Option<Payload> {
+        self.search.merge_forecasts(context, forecasts)
+    }
+
+    /// A forecast ignores the caps, so its price serves only a first round. That round misses, and predicts the groups.
+    fn guess(
+        &self,
+        context: &Context<'_>,
+        state: Option<&Payload>,
+        forecast: Option<&Payload>,
+    ) -> Option<Payload> {
+        let forecast = forecast.and_then(|forecast| {
+            GuessBox::from_payload(&self.search.guess(context, None, Some(forecast))?).ok()
+        });
+        let prediction = state.and_then(|state| Option::<Prediction>::from_payload(state).ok()?);
+        let Some(prediction) =
+            prediction.filter(|prediction| forecast.is_none() || !prediction.totals.is_empty())
+        else {
+            let GuessBox { reference, price } = forecast?;
+            let uncapped = GuessBox { reference, price: Interval { radius: 0.0, ..price } };
+            return Some(CappedGuess { uncapped, groups: Default::default(), retry_count: 0 }.to_payload());
+        };
+        let reference = forecast.map_or_else(
+            || {
+                Interval::around_reference(
+                    context.mesh,
+                    prediction.reference.into(),
+                    self.search.get_ramp_width(),
+                )
+            },
+            |forecast| forecast.reference,
+        );
+        Some(
+            prediction.into_guess(reference, *self.allocation.read_caps(context).ok()?.first()?).to_payload(),
+        )
+    }
+
+    fn reduce_region(
+        &self,
+        context: &Context<'_>,
+        guess: &Payload,
+        region: ZoneId,
+        members: &[Member<'_>],
+        upstream: Option<&Expansion>,
+    ) -> Option<(Payload, Option<Expansion>)> {
+        let boxes = CappedGuess::from_payload(guess)
+            .ok()
+            .filter(|_| upstream.is_none())?
+            .list_boxes(&self.search.problem.tree)?;
+        let (reduction, expansion) = CappedRegion::from_members(self, context, &boxes, region, members)?;
+        Some((reduction.to_payload(), Some(expansion)))
+    }
+
+    fn conclude(
+        &self,
+        context: &Context<'_>,
+        terms: &SpeculatedTerms<'_>,
+    ) -> (Conclusion, Option<Resolution>) {
+        self.conclude_round(context, terms).unwrap_or_default()
+    }
+
+    /// Each cell gets only the prices of its own groups.
+    fn evaluate_region<'a>(
+        &self,
+        context: &Context<'_>,
+        conclusion: &Conclusion,
+        region: ZoneId,
+        _list_members: &dyn Fn() -> Result<Vec<Member<'a>>, StageError>,
+    ) -> Result<Vec<Payload>, StageError> {
+        let (tree, (_, table)) = (&self.search.problem.tree, State::from_payload(&conclusion.state)?);
+        let build_table = |cell| {
+            let groups = self.list_groups(context.mesh, cell).into_iter();
+            PriceTable { entries: groups.map(|group| (group, table.get_range(tree, group))).collect() }
+                .to_payload()
+        };
+        Ok(context.mesh.get_zone_cells(region).map(build_table).collect())
+    }
+}
