@@ -59,7 +59,7 @@ pub(crate) struct AttestedChunk {
 fn pack_batch(mesh: &Mesh, batch: &Certified<ShardBatch>, reference: &Reference) -> Arc<PackedShardBatch> {
     let nodes = mesh.get_zone_nodes(batch.header.shard);
     Arc::new(PackedShardBatch {
-        header: batch.header,
+        header: batch.header.clone(),
         reference: reference.id,
         records: pack_records(&batch.records, nodes, count_input_fields(mesh), &reference.records),
         signatures: batch.to_certificate().signatures.clone(),
@@ -221,7 +221,7 @@ impl ChunkStore {
             count_input_fields(mesh),
             &reference.records,
         );
-        let content = ShardBatch { header: packed.header, records: records.ok_or(Verdict::Garbled)? };
+        let content = ShardBatch { header: packed.header.clone(), records: records.ok_or(Verdict::Garbled)? };
         let digest = content.get_digest(mesh);
         let chunk = match self.find_chunk(digest.to_prefix()) {
             Some(Chunk::Attested(held)) if (held.digest, &held.site) == (digest, site) => held.clone(),
@@ -238,7 +238,7 @@ impl ChunkStore {
             }
         };
         self.insert_chunk(mesh, (shard, sender), chunk.get_id(), Chunk::Attested(chunk.clone()));
-        self.insert_reference((shard, sender), reference.add_records(&chunk.batch.records));
+        self.insert_reference((shard, sender), reference.add_records(mesh, &chunk.batch.records));
         Ok(chunk)
     }
 

@@ -161,6 +161,11 @@ impl RecordPool {
         Some(chunk)
     }
 
+    /// Returns the chunks that hold the sent records.
+    pub fn list_chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.chunks.iter().map(|listed| &listed.chunk)
+    }
+
     /// Returns the chunks of the sent records, and the selection that yields those records from them.
     pub fn select_chunks(&mut self) -> (Vec<(ChunkId, Chunk)>, ChunkSelection) {
         self.drop_unused_chunks();

@@ -1,4 +1,5 @@
-//! The latest record of each device that a collecting leader has passed on, against which it packs the next batch.
+//! The entries that a shard's batches have produced, against which its collecting leader packs the next batch. They usually
+//! equal the decided table's, so a storing member that has missed those batches builds the same reference from that table.
 //!
 //! A reference only shortens the encoding. It is named by its hash and needs no certificate, since the signatures of a
 //! batch cover the unpacked records.
@@ -9,7 +10,7 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::table::{Entry, EntryInput, Table};
-use crate::wire::{ChunkId, Item, Record, pack_records, unpack_records};
+use crate::wire::{ChunkId, Input, Item, Record, RecordVersion, pack_records, unpack_records};
 use crate::{Mesh, NodeId, ZoneId};
 
 pub(crate) fn count_input_fields(mesh: &Mesh) -> usize {
@@ -24,35 +25,39 @@ pub(crate) struct Reference {
     pub records: Vec<Record>,
 }
 
+/// Returns the record that repeats an entry.
+fn build_record(node: NodeId, record_version: RecordVersion, input: Option<Input>, accused: u16) -> Record {
+    Record { node, record_version, input, accused, is_input_current: true, ..Record::default() }
+}
+
 impl Reference {
-    /// Returns the records that would repeat the entries of `shard` in `table`. Every storing member can build it.
-    pub fn from_table(mesh: &Mesh, shard: ZoneId, table: &Table) -> Arc<Self> {
-        let build_record = |node: &NodeId| {
-            let Entry { record_version, input, accused, .. } = table.get_entry(mesh, *node);
-            let input = input.as_ref().map(EntryInput::to_input);
-            Record {
-                node: *node,
-                record_version: *record_version,
-                input,
-                accused: *accused,
-                is_input_current: true,
-                ..Record::default()
-            }
-        };
-        Self::default().add_records(&Vec::from_iter(mesh.get_zone_nodes(shard).iter().map(build_record)))
-    }
-
-    pub fn find_record(&self, node: NodeId) -> Option<&Record> {
-        Some(&self.records[self.records.binary_search_by_key(&node, |record| record.node).ok()?])
-    }
-
-    /// Returns the reference that follows this one after a batch of `records`.
-    pub fn add_records(&self, records: &[Record]) -> Arc<Self> {
-        let latest =
-            BTreeMap::from_iter(self.records.iter().chain(records).map(|record| (record.node, record)));
-        let records = Vec::from_iter(latest.into_values().cloned());
+    fn new(records: impl IntoIterator<Item = Record>) -> Arc<Self> {
+        let records = BTreeMap::from_iter(records.into_iter().map(|record| (record.node, record)));
+        let records = Vec::from_iter(records.into_values());
         let id = (!records.is_empty()).then(|| Digest::compute("shard reference", &records).to_prefix());
         Arc::new(Self { id, records })
+    }
+
+    pub fn from_table(mesh: &Mesh, shard: ZoneId, table: &Table) -> Arc<Self> {
+        let records = mesh.get_zone_nodes(shard).iter().map(|node| {
+            let Entry { record_version, input, accused, .. } = table.get_entry(mesh, *node);
+            build_record(*node, *record_version, input.as_ref().map(EntryInput::to_input), *accused)
+        });
+        Self::new(records.filter(|record| record.record_version.sequence > 0))
+    }
+
+    /// Returns the reference that follows this one after a batch of `records`. A faulty one leaves its entry's input.
+    pub fn add_records(&self, mesh: &Mesh, records: &[Record]) -> Arc<Self> {
+        let added = records.iter().map(|record| {
+            let held = self.records.iter().find(|held| held.node == record.node);
+            let input = if record.proves_fault(mesh) {
+                held.and_then(|held| held.input.clone())
+            } else {
+                record.input.clone()
+            };
+            build_record(record.node, record.record_version, input, record.accused)
+        });
+        Self::new(self.records.iter().cloned().chain(added))
     }
 
     /// Returns the reply to a fetch.
@@ -66,6 +71,6 @@ impl Reference {
     /// Reverses [`Self::build_reply`].
     pub fn decode(mesh: &Mesh, shard: ZoneId, bytes: &[u8]) -> Option<Arc<Self>> {
         let records = unpack_records(bytes, mesh.get_zone_nodes(shard), count_input_fields(mesh), &[])?;
-        Some(Self::default().add_records(&records))
+        Some(Self::new(records))
     }
 }

@@ -17,6 +17,13 @@ impl BitWriter {
         self.0.extend((0..=code.ilog2()).rev().map(|shift| code >> shift & 1 == 1));
     }
 
+    /// Appends the length of `integer`, and its bits. That is shorter than a code for one of unknown size.
+    fn write_integer(&mut self, integer: u64) {
+        let length = u64::BITS - integer.leading_zeros();
+        self.write_code(length.into(), 0);
+        self.0.extend((0..length.saturating_sub(1)).rev().map(|shift| integer >> shift & 1 == 1));
+    }
+
     /// Appends `integers` with the order that makes their codes shortest.
     fn write_codes(&mut self, integers: &[u64]) {
         let count_bits = |order: &u32| {
@@ -49,6 +56,11 @@ impl BitReader<'_> {
         u64::try_from(code - (1 << order)).ok()
     }
 
+    fn read_integer(&mut self) -> Option<u64> {
+        let length = self.read_code(0).filter(|length| *length <= u64::BITS.into())?;
+        (1..length).try_fold(length.min(1), |integer, _| Some(integer << 1 | u64::from(self.read_bit()?)))
+    }
+
     fn read_codes(&mut self, count: usize) -> Option<Vec<u64>> {
         let order = self.read_code(1).filter(|order| *order <= u64::BITS.into())? as u32;
         (0..count).map(|_| self.read_code(order)).collect()
@@ -76,7 +88,7 @@ fn encode_column(integers: &[i64], is_dense: bool) -> BitWriter {
     let median = sorted[sorted.len() / 2];
     let offsets = integers.iter().map(|integer| integer.wrapping_sub(median));
     let listed = Vec::from_iter(offsets.enumerate().filter(|(_, offset)| is_dense || *offset != 0));
-    writer.write_code(fold_sign(median), 0);
+    writer.write_integer(fold_sign(median));
     if !is_dense {
         writer.write_code(listed.len() as u64, 0);
     }
@@ -90,7 +102,7 @@ fn encode_column(integers: &[i64], is_dense: bool) -> BitWriter {
         ));
     }
     let step = listed.iter().map(|(_, offset)| offset.unsigned_abs()).fold(0, compute_divisor).max(1);
-    writer.write_code(step - 1, 0);
+    writer.write_integer(step - 1);
     let encode_offset =
         |(_, offset): &(usize, i64)| fold_sign((i128::from(*offset) / i128::from(step)) as i64);
     writer.write_codes(&Vec::from_iter(listed.iter().map(encode_offset)));
@@ -99,12 +111,12 @@ fn encode_column(integers: &[i64], is_dense: bool) -> BitWriter {
 
 fn decode_column(reader: &mut BitReader<'_>, row_count: usize) -> Option<Vec<u64>> {
     let is_dense = reader.read_bit()?;
-    let mut integers = alloc::vec![unfold_sign(reader.read_code(0)?); row_count];
+    let mut integers = alloc::vec![unfold_sign(reader.read_integer()?); row_count];
     let count = if is_dense { row_count } else { usize::try_from(reader.read_code(0)?).ok()? };
     if count > 0 {
         (count <= row_count).then_some(())?;
         let gaps = if is_dense { alloc::vec![0; count] } else { reader.read_codes(count)? };
-        let (step, mut rest) = (reader.read_code(0)?.wrapping_add(1), integers.iter_mut());
+        let (step, mut rest) = (reader.read_integer()?.wrapping_add(1), integers.iter_mut());
         for (gap, multiple) in gaps.into_iter().zip(reader.read_codes(count)?) {
             let integer = rest.nth(usize::try_from(gap).ok()?)?;
             *integer = integer.wrapping_add(unfold_sign(multiple).wrapping_mul(step));

@@ -32,14 +32,14 @@ pub struct ShardPoll {
 }
 
 /// What a collecting leader states about its batch. The signers do not check it, since it affects only when rounds run.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardHeader {
     /// The shard.
     pub shard: ZoneId,
     /// The leader.
     pub leader: NodeId,
-    /// The prefix of the id of the [`ShardPoll`] that the batch ends.
-    pub poll: Option<[u8; 4]>,
+    /// If the batch has closed after the earliest end of a poll: the unheard devices for which that poll does not wait.
+    pub waived: Option<NodeSet>,
 }
 
 /// Each signer has verified that these devices of its shard have signed these records. That holds in every round.

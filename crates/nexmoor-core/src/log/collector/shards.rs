@@ -1,6 +1,6 @@
 //! Leaves a full poll to the collecting sites of a region's shards, and takes their batches.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -20,8 +20,11 @@ use crate::{Instant, NodeId, ZoneId};
 /// The part of a full poll that collecting sites do.
 #[derive(Default)]
 pub(super) struct Delegation {
-    /// The shards whose sites are asked to poll, and those of them that have answered.
+    /// The shards whose sites are asked to poll.
     pub shards: BTreeSet<ZoneId>,
+    /// For each shard with a batch from after the poll's earliest end: the devices for which its site waits no longer.
+    waived: BTreeMap<ZoneId, BTreeSet<NodeId>>,
+    /// The shards in which every other expected device has been heard.
     answered: BTreeSet<ZoneId>,
     /// When half of `shards` had answered.
     median_time: Option<Instant>,
@@ -75,7 +78,7 @@ impl Collector {
 
     /// Takes the records of a batch that `source` offers.
     pub fn handle_shard_batch(&mut self, runtime: &mut Runtime, chunk: &Arc<AttestedChunk>, source: NodeId) {
-        let header = chunk.batch.header;
+        let header = &chunk.batch.header;
         for (index, record) in chunk.batch.records.iter().enumerate() {
             let source = if source == header.leader { record.node } else { source };
             self.handle_verified_record(
@@ -89,14 +92,54 @@ impl Collector {
         for pool in [&mut self.pool, &mut self.deferred] {
             pool.limit_shard(header.shard, capacity * 3 / 4);
         }
-        let mut ids = chunk
-            .site
-            .members
-            .iter()
-            .filter_map(|member| self.compute_poll_id(runtime, header.shard, *member));
-        let is_answer = ids.any(|id| header.poll == Some(id.to_prefix()));
-        if let Some(full_poll) = self.attempt.full_poll.as_mut().filter(|_| is_answer) {
-            full_poll.delegation.answered.insert(header.shard);
+        if let Some((full_poll, waived)) = self.attempt.full_poll.as_mut().zip(header.waived.as_ref()) {
+            let nodes = runtime.environment.mesh.get_zone_nodes(header.shard).iter();
+            full_poll
+                .delegation
+                .waived
+                .entry(header.shard)
+                .or_default()
+                .extend(nodes.filter(|node| waived.contains(**node)));
+        }
+    }
+
+    /// Returns whether the pool has a record of `node` that ends the full poll's wait for it.
+    fn has_final_record(&self, runtime: &Runtime, node: NodeId) -> bool {
+        self.is_heard(node, runtime.environment.get_cycle_position().cycle)
+            && !(polls_provisional(&runtime.environment.mesh)
+                && self.pool.find_record(node).is_some_and(|record| record.is_provisional))
+    }
+
+    /// Notes the shards that are complete. Their records may have come from several leaders, or directly.
+    fn update_answers(&mut self, runtime: &Runtime) -> Option<()> {
+        let Delegation { waived, answered, .. } = &self.attempt.full_poll.as_ref()?.delegation;
+        let is_complete = |(shard, waived): &(&ZoneId, &BTreeSet<NodeId>)| {
+            let is_settled = |node: &NodeId| {
+                waived.contains(node)
+                    || self.has_final_record(runtime, *node)
+                    || !self.is_expected(runtime, *node)
+            };
+            !answered.contains(shard)
+                && runtime.environment.mesh.get_zone_nodes(**shard).iter().all(is_settled)
+        };
+        let complete = Vec::from_iter(waived.iter().filter(is_complete).map(|(shard, _)| *shard));
+        self.attempt.full_poll.as_mut()?.delegation.answered.extend(complete);
+        Some(())
+    }
+
+    /// Sends the pool's chunks to the members that have become signers or followers, before a batch waits for them.
+    pub(super) fn inform_signers(&mut self, runtime: &mut Runtime, threshold: &Threshold) {
+        let mut recipients = list_followers(runtime, self.region);
+        if recipients.is_empty() {
+            return self.informed.clear();
+        }
+        recipients.extend(runtime.list_first_signers(threshold, runtime.environment.node));
+        let informed = core::mem::replace(&mut self.informed, recipients.clone());
+        recipients.retain(|member| !informed.contains(member) && *member != runtime.environment.node);
+        for chunk in self.pool.list_chunks().filter(|_| !recipients.is_empty()) {
+            let table = runtime.find_decided_table(self.region).map(|table| &**table);
+            let item = chunk.build_reply(&runtime.environment.mesh, Some(self.attempt.round), table);
+            runtime.send_item(Audience::Committee, &recipients, &item);
         }
     }
 
@@ -113,19 +156,12 @@ impl Collector {
     }
 
     fn build_shard_poll(&self, runtime: &Runtime, shard: ZoneId, cycle: Option<u64>) -> ShardPoll {
-        let (mesh, current_cycle) =
-            (&runtime.environment.mesh, runtime.environment.get_cycle_position().cycle);
-        let is_held = |node: &NodeId| {
-            self.is_heard(*node, current_cycle)
-                && !(polls_provisional(mesh)
-                    && self.pool.find_record(*node).is_some_and(|record| record.is_provisional))
-        };
-        let nodes = mesh.get_zone_nodes(shard).iter().copied();
+        let nodes = runtime.environment.mesh.get_zone_nodes(shard).iter().copied();
         ShardPoll {
             round: self.attempt.round,
             shard,
             cycle,
-            held: nodes.clone().filter(is_held).collect(),
+            held: nodes.clone().filter(|node| self.has_final_record(runtime, *node)).collect(),
             optional: nodes.filter(|node| !self.is_expected(runtime, *node)).collect(),
         }
     }
@@ -133,6 +169,7 @@ impl Collector {
     /// Asks the collecting sites that have not answered the open full poll. This leader polls the devices of a site that
     /// cannot sign or stays silent.
     pub(super) fn poll_shards(&mut self, runtime: &mut Runtime) -> Option<()> {
+        self.update_answers(runtime);
         let full_poll =
             self.attempt.full_poll.as_ref().filter(|poll| !poll.is_closed && self.attempt.is_checked)?;
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
@@ -172,7 +209,7 @@ impl Collector {
         let (environment, transit_time) =
             (&mut runtime.environment, self.attempt.transit_time.unwrap_or_default());
         let Some(full_poll) = &mut self.attempt.full_poll else { return false };
-        let Delegation { shards, answered, median_time } = &mut full_poll.delegation;
+        let Delegation { shards, answered, median_time, .. } = &mut full_poll.delegation;
         let awaited_count = shards.difference(answered).count();
         if 2 * awaited_count <= shards.len() {
             median_time.get_or_insert(environment.now);

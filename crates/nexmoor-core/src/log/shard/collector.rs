@@ -4,6 +4,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 
 use crate::aggregator::{self, Aggregator, Cause, Event, Gather, State};
 use crate::crypto::Digest;
@@ -15,10 +16,10 @@ use crate::log::references::Reference;
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{
-    ChunkId, ChunkSelection, InputAge, Record, RecordChunk, RequestBody, RoundTrigger, ShardBatch,
+    ChunkId, ChunkSelection, InputAge, NodeSet, Record, RecordChunk, RequestBody, RoundTrigger, ShardBatch,
     ShardHeader, ShardPoll, Signed, pack_records,
 };
-use crate::{Instant, NodeId, Round, ZoneId};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// Records that pack into more bytes leave during the window, as in the first cycle, so that the last batch is short.
 const MAX_HELD_BYTES: usize = 240;
@@ -75,6 +76,7 @@ pub(super) struct Poll {
     pub id: Digest,
     pub author: NodeId,
     pub round: Round,
+    pub cycle: Option<u64>,
     pub times: PollTimes,
     /// When the awaited devices are polled again.
     repetition_time: Instant,
@@ -93,6 +95,16 @@ struct Pending {
     is_large: bool,
 }
 
+/// A record that a certified batch holds.
+struct Passed {
+    signed: Arc<Signed<Record>>,
+    /// When that batch has closed, and the round and the cycle of the latest poll then.
+    close_time: Instant,
+    poll: Option<(Round, Option<u64>)>,
+    /// Whether its device has repeated it since.
+    is_repeated: bool,
+}
+
 pub(super) struct ShardCollector {
     shard: ZoneId,
     /// The records that are in no certified batch.
@@ -104,7 +116,7 @@ pub(super) struct ShardCollector {
     unconfirmed: Vec<Unconfirmed>,
     poll: Option<Poll>,
     pending: Option<Pending>,
-    /// Each device's latest record in a certified batch.
+    passed: BTreeMap<NodeId, Passed>,
     reference: Arc<Reference>,
     receipts: Receipts,
 }
@@ -116,7 +128,7 @@ fn answers_poll(context: &Context<'_>, record: &Record, round: Round) -> bool {
 
 impl ShardCollector {
     pub fn new(shard: ZoneId) -> Self {
-        let (pool, aggregator, unconfirmed, reference, receipts) = Default::default();
+        let (pool, aggregator, unconfirmed, passed, reference, receipts) = Default::default();
         Self {
             shard,
             pool,
@@ -125,6 +137,7 @@ impl ShardCollector {
             unconfirmed,
             poll: None,
             pending: None,
+            passed,
             reference,
             receipts,
         }
@@ -148,12 +161,47 @@ impl ShardCollector {
         self.poll.as_ref().filter(|_| self.aggregator.get_gather().is_some())
     }
 
+    /// Returns the latest verified record of `node`.
     pub fn find_record(&self, node: NodeId) -> Option<&Record> {
-        self.pool.find_record(node)
+        self.pool.find_record(node).or_else(|| Some(&self.passed.get(&node)?.signed.content))
+    }
+
+    /// Returns the chunks that a signer of the next batch needs.
+    pub fn list_chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.pool.list_chunks()
+    }
+
+    /// Returns whether a poll for the window of `cycle` has started.
+    pub fn has_polled(&self, cycle: u64) -> bool {
+        self.poll.as_ref().is_some_and(|poll| poll.cycle == Some(cycle))
+    }
+
+    /// Returns the devices whose final records a batch has passed on since `time`.
+    pub fn list_passed(&self, time: Instant) -> NodeSet {
+        let passed = self
+            .passed
+            .values()
+            .filter(|passed| passed.close_time >= time)
+            .map(|passed| &passed.signed.content);
+        passed.filter(|record| !record.is_provisional).map(|record| record.node).collect()
+    }
+
+    fn insert_record(&mut self, now: Instant, signed: &Arc<Signed<Record>>, is_urgent: bool) {
+        if self.pool.insert_record(&VerifiedRecord::Signed(signed.clone()), false) {
+            self.unsent_since.get_or_insert(now);
+            let new = Pending { times: [now; 2], is_urgent, is_large: false };
+            let pending = self.pending.get_or_insert(new);
+            // Beside an urgent record, the others do not postpone the batch.
+            match (pending.is_urgent, is_urgent) {
+                (true, false) => {}
+                (false, true) => *pending = new,
+                _ => pending.times[1] = now,
+            }
+        }
     }
 
     /// Takes a verified record. Returns false if the storing site has to get it with its signature: a batch cannot hold
-    /// it, a wait would misdate it, or its device repeats one of an earlier batch and may have missed its outcome.
+    /// it, a wait would misdate it, or its device repeats it for the second time and may have missed its outcome.
     pub fn handle_record(
         &mut self,
         context: &Context<'_>,
@@ -165,41 +213,43 @@ impl ShardCollector {
             poll.unheard.remove(&record.node);
             self.aggregator.handle_event(Event::Heard(record.node));
         }
-        let passed =
-            self.reference.find_record(record.node).filter(|other| other.record_version.boot == version.boot);
-        if passed.is_some_and(|other| other.record_version.sequence >= version.sequence)
-            || matches!(record.input_age, Some(InputAge::Measured { is_time_checked: false, .. }))
-            || !ShardBatch::can_hold_record(record, context.field_count)
-            // Of two boots that list neither each other, either may be the current one.
-            || self.find_record(record.node).is_some_and(|held| {
-                held.record_version.boot != version.boot && !record.ancestry.has_boot(held.record_version.boot)
-            })
-        {
-            return false;
-        }
+        // Of two boots that list neither each other, either may be the current one.
+        let is_unordered = self.pool.find_record(record.node).is_some_and(|held| {
+            held.record_version.boot != version.boot && !record.ancestry.has_boot(held.record_version.boot)
+        });
+        let passed = self
+            .passed
+            .get_mut(&record.node)
+            .filter(|passed| passed.signed.content.record_version.boot == version.boot);
         // An unconfirmed boot waits for a round or for a hint.
         let boot_count = record.ancestry.boots.len();
         let is_urgent = record.trigger > RoundTrigger::Input
             || (!record.is_input_current || boot_count > 0)
-                && passed.is_none_or(|other| other.ancestry.boots.len() != boot_count);
-        if self.pool.insert_record(&VerifiedRecord::Signed(signed.clone()), false) {
-            self.unsent_since.get_or_insert(context.now);
-            let new = Pending { times: [context.now; 2], is_urgent, is_large: false };
-            let pending = self.pending.get_or_insert(new);
-            // Beside an urgent record, the others do not postpone the batch.
-            match (pending.is_urgent, is_urgent) {
-                (true, false) => {}
-                (false, true) => *pending = new,
-                _ => pending.times[1] = context.now,
+                && passed
+                    .as_ref()
+                    .is_none_or(|passed| passed.signed.content.ancestry.boots.len() != boot_count);
+        let is_outdated = passed.is_some_and(|passed| {
+            match passed.signed.content.record_version.sequence.cmp(&version.sequence) {
+                Ordering::Equal => core::mem::replace(&mut passed.is_repeated, true),
+                ordering => ordering.is_gt(),
             }
+        });
+        if is_outdated
+            || is_unordered
+            || matches!(record.input_age, Some(InputAge::Measured { is_time_checked: false, .. }))
+            || !ShardBatch::can_hold_record(record, context.field_count)
+        {
+            return false;
         }
+        self.insert_record(context.now, signed, is_urgent);
         if needs_reply {
             self.receipts.add_receipt(record);
         }
         true
     }
 
-    /// Starts the poll with `id`, unless that is a repetition.
+    /// Starts the poll with `id`, unless that is a repetition. If it only replaces one for the same round, as after a change
+    /// of the storing leader, the records that have answered that one go into the next batch again.
     pub fn handle_poll(
         &mut self,
         context: &Context<'_>,
@@ -207,29 +257,54 @@ impl ShardCollector {
         request: &ShardPoll,
         times: PollTimes,
     ) {
+        let ShardPoll { round, cycle, held, optional, .. } = request;
         if self.poll.as_ref().is_some_and(|poll| poll.id == id) {
             return;
         }
-        let is_unheard = |node: &NodeId| {
-            !request.held.contains(*node)
-                && !self.find_record(*node).is_some_and(|record| answers_poll(context, record, request.round))
-        };
-        let unheard = BTreeSet::from_iter(context.nodes.iter().copied().filter(is_unheard));
-        let awaited = unheard.iter().copied().filter(|node| !request.optional.contains(*node)).collect();
-        let PollTimes { earliest_end, deadline, overdue_time, .. } = times;
+        let answers = |record: &Record| answers_poll(context, record, *round);
+        let unconfirmed = self.unconfirmed.iter().flat_map(|unconfirmed| &unconfirmed.draft.batch.records);
+        let on_way = BTreeSet::from_iter(unconfirmed.map(|record| record.node));
+        let mut unheard = BTreeSet::new();
+        for node in context.nodes.iter().copied().filter(|node| !held.contains(*node)) {
+            let passed = self.passed.get(&node).filter(|passed| passed.poll == Some((*round, *cycle)));
+            match (self.pool.find_record(node), passed.map(|passed| passed.signed.clone())) {
+                (Some(record), _) if answers(record) => {}
+                (None, Some(signed)) if answers(&signed.content) && on_way.contains(&node) => {}
+                (None, Some(signed)) if answers(&signed.content) => {
+                    self.insert_record(context.now, &signed, false)
+                }
+                _ => _ = unheard.insert(node),
+            }
+        }
+        let awaited = unheard.iter().copied().filter(|node| !optional.contains(*node)).collect();
+        let PollTimes { earliest_end, deadline, overdue_time: repetition_time, .. } = times;
         self.aggregator.handle_event(Event::Opened(Gather { awaited, earliest_end, deadline }));
-        self.poll =
-            Some(Poll { id, author, round: request.round, times, repetition_time: overdue_time, unheard });
+        self.poll = Some(Poll { id, author, round: *round, cycle: *cycle, times, repetition_time, unheard });
+    }
+
+    /// Follows a batch that this member has signed for another leader, so that it can pack the next one if it takes over.
+    pub fn follow_batch(&mut self, mesh: &Mesh, records: &[Record]) {
+        self.reference = self.reference.add_records(mesh, records);
     }
 
     /// Takes the certified draft, which is packed against [`Self::get_reference`].
-    pub fn handle_certificate(&mut self, chunk: Arc<AttestedChunk>) {
+    pub fn handle_certificate(&mut self, mesh: &Mesh, chunk: Arc<AttestedChunk>) {
         let State::Certifying(draft) = self.aggregator.get_state() else { return };
-        let next = self.reference.add_records(&chunk.batch.records);
-        self.pool.take_records(|pooled| {
-            next.find_record(pooled.record.node)
-                .is_some_and(|other| other.record_version == pooled.record.record_version)
-        });
+        let (close_time, poll) = (draft.close_time, self.poll.as_ref().map(|poll| (poll.round, poll.cycle)));
+        let versions = BTreeMap::from_iter(
+            draft.batch.records.iter().map(|record| (record.node, record.record_version)),
+        );
+        for record in self
+            .pool
+            .take_records(|pooled| versions.get(&pooled.record.node) == Some(&pooled.record.record_version))
+        {
+            let VerifiedRecord::Signed(signed) = record else { continue };
+            let is_repeated = self.passed.get(&signed.content.node).is_some_and(|passed| {
+                passed.is_repeated && passed.signed.content.record_version == signed.content.record_version
+            });
+            self.passed.insert(signed.content.node, Passed { signed, close_time, poll, is_repeated });
+        }
+        let next = self.reference.add_records(mesh, &chunk.batch.records);
         let reference = core::mem::replace(&mut self.reference, next);
         self.unconfirmed.push(Unconfirmed { draft: draft.clone(), chunk, reference });
         self.aggregator.handle_event(Event::Certified);
@@ -305,8 +380,14 @@ impl ShardCollector {
     fn close_batch(&mut self, context: &Context<'_>, ends_gather: bool, actions: &mut Vec<Action>) {
         self.pending = None;
         self.send_chunks(context, true, actions);
-        let poll = self.poll.as_ref().filter(|_| ends_gather).map(|poll| poll.id.to_prefix());
-        let header = ShardHeader { shard: self.shard, leader: context.node, poll };
+        let gather = self.aggregator.get_gather().filter(|gather| gather.earliest_end <= context.now);
+        let waived = self.poll.as_ref().zip(gather).map(|(poll, gather)| {
+            let is_awaited = |node: &NodeId| {
+                !ends_gather && gather.awaited.contains(node) && (context.is_reachable)(*node)
+            };
+            poll.unheard.iter().copied().filter(|node| !is_awaited(node)).collect()
+        });
+        let header = ShardHeader { shard: self.shard, leader: context.node, waived };
         let batch = ShardBatch { header, records: self.pool.list_records().cloned().collect() };
         let (chunks, selection) = self.pool.select_chunks();
         let draft = Arc::new(Draft { batch, chunks, selection, close_time: context.now });
@@ -351,3 +432,6 @@ impl ShardCollector {
         actions
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,8 +10,9 @@ use alloc::vec::Vec;
 use self::collector::{Action, Context, Draft, ShardCollector, Unconfirmed};
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
-use super::poll_times::{PollTimes, polls_provisional};
+use super::poll_times::{PollTimes, compute_lead, get_shard_grace, polls_provisional};
 use super::references::count_input_fields;
+use crate::crypto::Digest;
 use crate::manifest::Committee;
 use crate::rpc::{OutboundRequest, Topic};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
@@ -19,10 +20,10 @@ use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::Audience;
 use crate::wire::{
-    ChunkSelection, ConfirmationStatus, Dependency, Item, Record, RecordChunk, RequestBody, ShardBatch,
-    ShardHeader, ShardPoll, Signed, Statement, Threshold,
+    ChunkSelection, ConfirmationStatus, Dependency, Item, Membership, NodeSet, Record, RecordChunk,
+    RequestBody, RoundHeader, ShardBatch, ShardHeader, ShardPoll, Signed, Statement, Threshold,
 };
-use crate::{Instant, Mesh, NodeId, ZoneId};
+use crate::{Mesh, NodeId, Round, ZoneId};
 
 pub(crate) struct ShardMember {
     shard: ZoneId,
@@ -31,6 +32,9 @@ pub(crate) struct ShardMember {
     transit_time: Duration,
     chunks: ChunkStore,
     collector: ShardCollector,
+    /// The members that have been sent the pool's chunks, and those that have signed the latest batch.
+    informed: Vec<NodeId>,
+    latest_signers: Vec<NodeId>,
 }
 
 /// Returns the members of the storing sites of `shard`, in the order in which they lead.
@@ -61,12 +65,13 @@ impl ShardMember {
             transit_time,
             chunks: ChunkStore::default(),
             collector: ShardCollector::new(shard),
+            informed: Vec::new(),
+            latest_signers: Vec::new(),
         }
     }
 
-    /// Returns the latest verified record of `node`, which a batch may have passed on already.
     pub fn find_record(&self, node: NodeId) -> Option<&Record> {
-        self.collector.find_record(node).or_else(|| self.collector.get_reference().find_record(node))
+        self.collector.find_record(node)
     }
 
     /// Takes the site of the latest configuration. The storing sites accept no certificate of a former one.
@@ -90,9 +95,7 @@ impl ShardMember {
             node: environment.node,
             nodes: mesh.get_zone_nodes(self.shard),
             field_count: count_input_fields(mesh),
-            window_start: position
-                .is_in_window
-                .then(|| Instant(now.0.saturating_sub(position.elapsed.as_micros() as u64))),
+            window_start: position.is_in_window.then(|| environment.get_cycle_start()),
             has_replicas: mesh.get_policy().input_replicas > 0,
             polls_provisional: polls_provisional(mesh),
             quiet_time: self.transit_time / 4,
@@ -155,10 +158,9 @@ impl ShardMember {
             return Verdict::Deferred;
         }
         let is_refused = !self.can_certify(runtime)
-            || self
-                .collector
-                .get_open_poll()
-                .is_some_and(|poll| find_rank(poll.author) < find_rank(header.author));
+            || self.collector.get_open_poll().is_some_and(|poll| {
+                poll.author != runtime.environment.node && find_rank(poll.author) < find_rank(header.author)
+            });
         if !is_refused {
             let times = PollTimes::new(&runtime.environment, request.cycle, self.transit_time);
             self.run_collector(runtime, |collector, context| {
@@ -172,7 +174,7 @@ impl ShardMember {
 
     /// Votes for the batch of the records in `selection`.
     pub fn handle_sign_batch(
-        &self,
+        &mut self,
         runtime: &mut Runtime,
         request: &RequestHeader,
         header: ShardHeader,
@@ -186,7 +188,11 @@ impl ShardMember {
             Ok(records) => records.into_iter().cloned().collect(),
             Err(lacking) => return Verdict::Lacking(lacking),
         };
-        if (ShardBatch { header, records }).get_digest(mesh) == request.statement {
+        let batch = ShardBatch { header, records };
+        if batch.get_digest(mesh) == request.statement {
+            if request.author != runtime.environment.node {
+                self.collector.follow_batch(mesh, &batch.records);
+            }
             runtime.send_vote(request.author, request.statement);
         }
         Verdict::Done
@@ -224,10 +230,11 @@ impl ShardMember {
         let Some(Draft { batch, selection, .. }) = self.collector.get_uncertified_draft() else { return };
         let (topic, mesh) = (Topic::SignBatch(self.shard), runtime.environment.mesh.clone());
         let build_body =
-            || RequestBody::SignShardBatch { header: batch.header, selection: selection.clone() };
+            || RequestBody::SignShardBatch { header: batch.header.clone(), selection: selection.clone() };
         if let Some(batch) = runtime.poll_certificate(topic, threshold, batch, build_body) {
+            self.latest_signers = batch.to_certificate().signatures.list_signers();
             let chunk = AttestedChunk::new(&mesh, batch, self.site.clone(), self.collector.get_reference());
-            self.collector.handle_certificate(Arc::new(chunk));
+            self.collector.handle_certificate(&mesh, Arc::new(chunk));
             runtime.environment.request_pass();
         } else if !self.can_certify(runtime)
             || runtime.rpc.get_call(topic).is_some_and(|call| call.is_stuck())
@@ -265,9 +272,65 @@ impl ShardMember {
         }
     }
 
-    /// Does the work that is due.
-    pub fn advance_member(&mut self, runtime: &mut Runtime) {
-        let threshold = Threshold::for_region_value(&runtime.environment.mesh, &self.site);
+    /// Starts the scheduled poll at the first member if the storing site has not, as when its request is lost. `latest` is the
+    /// round and the header of this device's latest outcome.
+    fn start_scheduled_poll(
+        &mut self,
+        runtime: &mut Runtime,
+        latest: Option<(Round, &RoundHeader)>,
+    ) -> Option<()> {
+        let (environment, (round, header)) = (&runtime.environment, latest?);
+        let (policy, position) = (environment.mesh.get_policy(), environment.get_cycle_position());
+        let times = PollTimes::new(environment, Some(position.cycle), self.transit_time);
+        let start = position.window - compute_lead(environment, self.transit_time).min(position.window);
+        (policy.input_replicas > 0
+            && polls_provisional(&environment.mesh)
+            && !self.collector.has_polled(position.cycle)
+            && position.elapsed < position.window + get_shard_grace(environment, self.transit_time)
+            && runtime.find_rank(&self.site.members) == Some(0))
+        .then_some(())?;
+        let now = environment.now;
+        runtime
+            .environment
+            .poll_deadline(Timer::FullPollStart, now + start.saturating_sub(position.elapsed))
+            .then_some(())?;
+        let Membership { absent, excluded, suspended, .. } = &header.membership;
+        let request = ShardPoll {
+            round: round.get_next().max(runtime.get_next_round()),
+            shard: self.shard,
+            cycle: Some(position.cycle),
+            held: self.collector.list_passed(runtime.environment.get_cycle_start()),
+            optional: [absent, excluded, suspended].into_iter().flat_map(NodeSet::iter).collect(),
+        };
+        let key = (Digest::compute("scheduled shard poll", &position.cycle), runtime.environment.node);
+        self.run_collector(runtime, |collector, context| {
+            collector.handle_poll(context, key, &request, times)
+        });
+        Some(())
+    }
+
+    /// Returns the threshold of the site. The signers of the latest batch come first, since the others may have failed to vote.
+    /// A member that becomes a first signer gets the chunks that it has missed, before a batch waits for them.
+    fn select_signers(&mut self, runtime: &mut Runtime) -> Threshold {
+        let mut threshold = Threshold::for_region_value(&runtime.environment.mesh, &self.site);
+        threshold.members.sort_by_key(|member| !self.latest_signers.contains(member));
+        let signers = runtime.list_first_signers(&threshold, runtime.environment.node);
+        let informed = core::mem::replace(&mut self.informed, signers.clone());
+        let added = Vec::from_iter(signers.into_iter().filter(|signer| !informed.contains(signer)));
+        for chunk in self.collector.list_chunks().filter(|_| !added.is_empty()) {
+            runtime.send_item(
+                Audience::Committee,
+                &added,
+                &chunk.build_reply(&runtime.environment.mesh, None, None),
+            );
+        }
+        threshold
+    }
+
+    /// Does the work that is due. `latest` is the round and the header of this device's latest outcome.
+    pub fn advance_member(&mut self, runtime: &mut Runtime, latest: Option<(Round, &RoundHeader)>) {
+        self.start_scheduled_poll(runtime, latest);
+        let threshold = self.select_signers(runtime);
         for action in self.run_collector(runtime, ShardCollector::poll_actions) {
             match action {
                 Action::SendChunk(chunk) => {

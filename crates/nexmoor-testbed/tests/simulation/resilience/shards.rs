@@ -134,8 +134,8 @@ fn only_three_members_of_its_own_collecting_site_can_forge_a_record_of_a_shard()
             .input
             .iter_mut()
             .for_each(|input| input.reading = Reading::new(Some(vec![50.0]), input.reading.submitted_s));
-        let header = ShardHeader { shard, leader: members[0], poll: None };
-        let batch = ShardBatch { header, records: vec![record] };
+        let header = ShardHeader { shard, leader: members[0], waived: None };
+        let batch = ShardBatch { header: header.clone(), records: vec![record] };
         let signers = &sites.iter().find(|(other, _)| (**other == shard) == is_own_site).unwrap().1.members;
         let signatures =
             certify_statement(&simulation, batch.clone(), &signers[..signer_count]).signatures.clone();

@@ -1,0 +1,153 @@
+//! Steps a collecting leader of five devices through its polls and batches.
+
+use super::*;
+use crate::crypto::Signature;
+use crate::environment::Environment;
+use crate::manifest::Committee;
+use crate::wire::{Boot, Certified, Input, Reading, RecordVersion, Signatures};
+
+const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+const SECOND_US: u64 = 1_000_000;
+/// The poll ends no earlier than at 20 s. Its devices are overdue at 22 s, and it waits for them until 26 s.
+const TIMES: PollTimes = PollTimes {
+    start: Instant(15 * SECOND_US),
+    earliest_end: Instant(20 * SECOND_US),
+    overdue_time: Instant(22 * SECOND_US),
+    deadline: Instant(26 * SECOND_US),
+};
+
+struct Fixture {
+    collector: ShardCollector,
+    mesh: Arc<Mesh>,
+    unreachable: Option<NodeId>,
+}
+
+fn create_record(node: u32, sequence: u32) -> Record {
+    let id = RecordVersion { boot: Boot([7; 6]), sequence };
+    let input = Some(Input { id, reading: Reading::new(None, 0) });
+    Record { node: NodeId(node), record_version: id, input, is_input_current: true, ..Record::default() }
+}
+
+impl Fixture {
+    /// Returns a collector whose poll waits for the first three devices.
+    fn new() -> Self {
+        let (collector, mesh) = (ShardCollector::new(ZoneId::ROOT), Environment::for_ring(5).mesh);
+        let mut fixture = Self { collector, mesh, unreachable: None };
+        fixture.start_poll(0, 1, &[4]);
+        fixture
+    }
+
+    fn run_step<T>(&mut self, time_s: u64, step: impl FnOnce(&mut ShardCollector, &Context<'_>) -> T) -> T {
+        let context = Context {
+            now: Instant(time_s * SECOND_US),
+            node: NODES[0],
+            nodes: &NODES,
+            field_count: 1,
+            window_start: (time_s < 20).then_some(Instant(0)),
+            has_replicas: true,
+            polls_provisional: true,
+            quiet_time: Duration::from_secs(1),
+            receipt_interval: Duration::from_secs(2),
+            is_reachable: &|node| Some(node) != self.unreachable,
+        };
+        step(&mut self.collector, &context)
+    }
+
+    fn start_poll(&mut self, time_s: u64, serial: u8, held: &[u32]) {
+        let (held, optional) =
+            (held.iter().copied().map(NodeId).collect(), [NodeId(3)].into_iter().collect());
+        let request = ShardPoll { round: Round(9), shard: ZoneId::ROOT, cycle: Some(0), held, optional };
+        let key = (Digest([serial; 20]), NODES[4]);
+        self.run_step(time_s, |collector, context| collector.handle_poll(context, key, &request, TIMES));
+    }
+
+    fn send_record(&mut self, time_s: u64, content: Record) -> bool {
+        let signed = Arc::new(Signed { content, signature: Signature::from_bytes(&[0; 64]) });
+        self.run_step(time_s, |collector, context| collector.handle_record(context, &signed, false))
+    }
+
+    fn send_records(&mut self, time_s: u64, nodes: core::ops::Range<u32>) {
+        nodes.for_each(|node| assert!(self.send_record(time_s, create_record(node, 1))));
+    }
+
+    /// Certifies the batch that closes at `time_s`, and returns its devices and those that it waives.
+    fn poll_batch(&mut self, time_s: u64) -> Option<(Vec<u32>, Option<Vec<u32>>)> {
+        self.run_step(time_s, ShardCollector::poll_actions);
+        let batch = self.collector.get_uncertified_draft()?.batch.clone();
+        let certified = Certified::from_votes(batch.clone(), Signatures::default());
+        let chunk =
+            AttestedChunk::new(&self.mesh, certified, Committee::default(), self.collector.get_reference());
+        self.collector.handle_certificate(&self.mesh, Arc::new(chunk));
+        let waived = batch.header.waived.map(|nodes| nodes.iter().map(|node| node.0).collect());
+        Some((batch.records.iter().map(|record| record.node.0).collect(), waived))
+    }
+
+    fn confirm_batches(&mut self) {
+        while let Some(digest) = self.collector.get_unconfirmed().first().map(|oldest| oldest.chunk.digest) {
+            self.collector.handle_confirmation(digest);
+        }
+    }
+}
+
+#[test]
+fn a_poll_ends_with_the_window_if_only_optional_and_unreachable_devices_are_unheard() {
+    let mut fixture = Fixture { unreachable: Some(NodeId(2)), ..Fixture::new() };
+    fixture.send_records(5, 0..2);
+    assert_eq!(fixture.poll_batch(19), None);
+    assert_eq!(fixture.poll_batch(20), Some(([0, 1].into(), Some([2, 3].into()))));
+    assert!(matches!(fixture.collector.aggregator.get_state(), State::Delivering(_)));
+    fixture.confirm_batches();
+    assert!(matches!(fixture.collector.aggregator.get_state(), State::Done(_)));
+}
+
+#[test]
+fn an_overdue_device_is_polled_again_while_the_other_records_leave() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..2);
+    assert!(fixture.send_record(6, Record { is_provisional: true, ..create_record(2, 1) }));
+    assert_eq!(fixture.poll_batch(21), None);
+    let actions = fixture.run_step(22, ShardCollector::poll_actions);
+    assert!(actions.contains(&Action::RepeatPoll(Round(9), [NodeId(2)].into())));
+    assert_eq!(fixture.poll_batch(22), Some(([0, 1, 2].into(), Some([3].into()))));
+    assert_eq!(fixture.poll_batch(25), None);
+    assert_eq!(fixture.poll_batch(26), Some(([].into(), Some([2, 3].into()))));
+}
+
+#[test]
+fn only_an_urgent_record_closes_a_batch_in_the_window() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(2, 0..1);
+    assert_eq!(fixture.poll_batch(8), None);
+    fixture.send_record(8, Record { is_input_current: false, ..create_record(1, 1) });
+    assert_eq!([8, 9].map(|time_s| fixture.poll_batch(time_s)), [None, Some(([0, 1].into(), None))]);
+}
+
+#[test]
+fn the_poll_of_a_new_storing_leader_gets_the_confirmed_records_again_without_asking_their_devices() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    fixture.poll_batch(20);
+    fixture.confirm_batches();
+    fixture.start_poll(21, 2, &[0, 4]);
+    assert_eq!(fixture.poll_batch(21), Some(([1, 2].into(), Some([3].into()))));
+}
+
+#[test]
+fn a_repeated_record_joins_one_more_batch_and_then_goes_to_the_storing_site() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    fixture.poll_batch(20);
+    assert!(fixture.send_record(40, create_record(1, 1)));
+    assert_eq!(fixture.poll_batch(41), Some(([1].into(), None)));
+    assert!(!fixture.send_record(60, create_record(1, 1)));
+    assert!(fixture.send_record(61, create_record(1, 2)));
+}
+
+#[test]
+fn a_changed_site_gives_up_its_unconfirmed_batches() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    fixture.poll_batch(20);
+    fixture.send_records(21, 3..4);
+    assert_eq!([false, true].map(|has_changed| fixture.collector.take_records(has_changed).len()), [1, 3]);
+}
