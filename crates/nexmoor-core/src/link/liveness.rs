@@ -31,6 +31,8 @@ pub(super) struct Liveness {
     pub is_probe_due: bool,
     /// The unanswered probes after [`STALL_ALLOWANCE`].
     pub probe_count: u32,
+    /// Those of them since the latest frame from the peer.
+    pub mute_probe_count: u32,
     /// Whether data waits until a probe is answered.
     pub is_data_suspended: bool,
     pub is_unresponsive: bool,
@@ -82,6 +84,8 @@ impl Liveness {
             let max_interval = limit.map_or(Duration::ZERO, |(_, interval)| *interval);
             let backoff = if self.is_unresponsive { (silence / 6).min(max_interval) } else { Duration::ZERO };
             self.probe_count = self.probe_count.saturating_add(u32::from(silence >= STALL_ALLOWANCE));
+            self.mute_probe_count =
+                self.mute_probe_count.saturating_add(u32::from(silence >= STALL_ALLOWANCE));
             self.probe_time = Some(departure + interval.max(backoff).max(MIN_PROBE_INTERVAL));
             self.last_probe_time = departure;
         }

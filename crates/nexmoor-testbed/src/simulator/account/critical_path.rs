@@ -42,6 +42,9 @@ pub(super) fn find_path(traces: &[DeviceTrace], mut node: NodeId, time_s: f64) -
     {
         index -= 1;
         match &traces[node.to_index()][index] {
+            // A periodic timer is listed once.
+            (_, TraceEvent::LocalCause(cause))
+                if path.iter().any(|step| (step.node, &step.cause) == (node, cause)) => {}
             (time_s, TraceEvent::LocalCause(cause)) => {
                 path.push(PathStep { time_s: *time_s, node, cause: cause.clone(), transit: None })
             }
