@@ -201,13 +201,13 @@ impl Clock {
     /// read each other again.
     pub fn update_mesh_time(&mut self, runtime: &mut Runtime) {
         let Runtime { environment, transport, clock_checks, .. } = runtime;
-        let offset_us = transport.forwarder.neighbors.compute_median_offset_us(environment);
+        let offset_us = transport.forwarder.detector.neighbors.compute_median_offset_us(environment);
         let previous_us = core::mem::replace(&mut self.local_offset_us, offset_us);
         let has_jumped = previous_us != 0 && previous_us.abs_diff(offset_us) > 3 * CLOCK_TOLERANCE_US;
         clock_checks.has_jumped |= has_jumped;
         // Too few neighbors answer to outvote a step of this device's own clock. While they confirm the former mesh time,
         // that holds until a poll has replaced it.
-        let neighbors = &transport.forwarder.neighbors;
+        let neighbors = &transport.forwarder.detector.neighbors;
         if has_jumped
             && environment.has_clock_jumped
             && neighbors.as_slice().iter().any(|neighbor| !neighbor.is_failed())
@@ -220,7 +220,7 @@ impl Clock {
         }
         environment.set_mesh_offset_us(self.find_correction().unwrap_or(self.local_offset_us));
         if core::mem::take(&mut environment.has_clock_jumped) {
-            transport.forwarder.neighbors.record_clock_jump();
+            transport.forwarder.detector.neighbors.record_clock_jump();
         }
         let cycle = environment.get_cycle_position().cycle;
         runtime.clock_checks.has_matched_log |= find_latest_binding_cycle(runtime) == Some(cycle);
@@ -275,7 +275,8 @@ impl Clock {
         // Even a small error moves the end of the input window. Polled times differ by the errors of their polls.
         let tolerance =
             if self.has_reference() { timeout * 3 } else { Duration::from_micros(CLOCK_TOLERANCE_US) };
-        let has_disagreement = transport.forwarder.neighbors.has_other_mesh_time(environment, tolerance);
+        let has_disagreement =
+            transport.forwarder.detector.neighbors.has_other_mesh_time(environment, tolerance);
         self.disagreement_start = has_disagreement.then(|| self.disagreement_start.unwrap_or(now));
         let is_expired = self.reference.is_some_and(|held| now >= held.time + REFERENCE_LIFETIME);
         if is_expired && self.find_correction().is_none() {

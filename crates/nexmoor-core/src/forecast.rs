@@ -187,7 +187,7 @@ impl Forecaster {
         (guess.has_forecast && self.exchange.sent_guess.replace(guess.clone()).as_ref() != Some(&guess))
             .then_some(())?;
         let list_signers = |sites: &crate::manifest::Sites| {
-            let leader = runtime.find_first_reachable(&sites.list_computing_members())?;
+            let leader = runtime.select_leader(&sites.list_computing_members())?;
             Some(runtime.list_first_signers(
                 &Threshold::for_region_value(&environment.mesh, sites.find_site(leader)?),
                 leader,

@@ -25,7 +25,7 @@ impl Agent {
         let Protocol { runtime, participant, .. } = &self.protocol;
         let cycle = runtime.environment.get_cycle_position().cycle;
         let answer = self.find_offered_answer().filter(|answer| answer.binding_cycle == Some(cycle));
-        let neighbors = runtime.transport.forwarder.neighbors.as_slice();
+        let neighbors = runtime.transport.forwarder.detector.neighbors.as_slice();
         CycleView {
             cycle,
             confirmed_round: participant.client.get_confirmed_round(),

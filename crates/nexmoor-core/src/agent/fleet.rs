@@ -216,8 +216,10 @@ impl Agent {
     /// A replacement cannot check its plan against the running mesh, so it spreads only one that the mesh has adopted.
     pub(super) fn update_key_notices(&mut self) {
         let runtime = &self.protocol.runtime;
-        let (manifest, neighbors) =
-            (runtime.environment.mesh.get_manifest(), runtime.transport.forwarder.neighbors.as_slice());
+        let (manifest, neighbors) = (
+            runtime.environment.mesh.get_manifest(),
+            runtime.transport.forwarder.detector.neighbors.as_slice(),
+        );
         let incumbents = neighbors
             .iter()
             .map(|neighbor| neighbor.is_incumbent && !manifest.lineage.added.contains(neighbor.node));

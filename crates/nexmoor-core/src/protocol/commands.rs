@@ -30,7 +30,7 @@ pub(super) fn handle_command(runtime: &mut Runtime, index: usize, command: &Oper
 
 /// Asks the neighbors for their pending commands, which this device may have turned away for another.
 fn request_commands(runtime: &mut Runtime) {
-    for index in 0..runtime.transport.forwarder.neighbors.as_slice().len() {
+    for index in 0..runtime.transport.forwarder.detector.neighbors.as_slice().len() {
         send_hello(runtime, index, true);
     }
 }

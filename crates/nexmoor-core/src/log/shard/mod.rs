@@ -50,7 +50,7 @@ fn forward_record(
     needs_reply: bool,
 ) {
     // A device that is also a storing member must not take the record as a collecting member again.
-    let is_for_recipient = runtime.find_first_reachable(recipients) == Some(runtime.environment.node);
+    let is_for_recipient = runtime.select_leader(recipients) == Some(runtime.environment.node);
     runtime.send_item(Audience::Any, recipients, &Item::Record { record, needs_reply, is_for_recipient });
 }
 
@@ -124,8 +124,7 @@ impl ShardMember {
         {
             return;
         }
-        let first =
-            runtime.find_first_reachable(&self.site.members).filter(|first| *first != environment.node);
+        let first = runtime.select_leader(&self.site.members).filter(|first| *first != environment.node);
         if let Some(first) = first.filter(|_| source == node && self.collector.get_open_poll().is_none()) {
             forward_record(runtime, &[first], signed.clone(), needs_reply);
         } else if !self.can_certify(runtime)

@@ -1,9 +1,7 @@
 //! Every device's part in a round: receives the certified outcome, evaluates it, and labels the answers.
 
 mod labels;
-mod leaders;
 mod outcomes;
 
 pub(crate) use self::labels::Labels;
-pub(crate) use self::leaders::LeaderMonitor;
-pub(crate) use self::outcomes::Outcomes;
+pub(crate) use self::outcomes::{Outcomes, View};

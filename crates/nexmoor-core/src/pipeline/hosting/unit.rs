@@ -268,7 +268,7 @@ impl Unit {
                     receiver_incarnation: None,
                     payload,
                 };
-                let mut neighbors = runtime.transport.forwarder.neighbors.as_slice().iter();
+                let mut neighbors = runtime.transport.forwarder.detector.neighbors.as_slice().iter();
                 peer.routed = None;
                 if let Some(index) =
                     neighbors.position(|neighbor| neighbor.node == peer.host && !neighbor.is_unresponsive)

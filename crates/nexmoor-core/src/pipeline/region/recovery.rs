@@ -60,7 +60,7 @@ pub(super) fn advance_recovery(
         is_iteration_lost =
             Fetch { id, dependencies, holders: members, data: Vec::new() }.publish_fetch(runtime);
     } else if runtime.environment.poll_deadline(Timer::ComputationFetch, since + timing.get_timeout(0)) {
-        let leader = runtime.find_first_reachable(&runtime.get_configuration().list_proposers());
+        let leader = runtime.select_leader(&runtime.get_configuration().list_proposers());
         let fetch = Fetch {
             id: computation.digest,
             dependencies: Vec::from([Dependency::Computation(computation.digest)]),

@@ -37,7 +37,7 @@ struct Part {
 impl Part {
     /// Sends what the current relay lacks of the outcome and its `signatures`.
     fn send_part(&mut self, runtime: &mut Runtime, signatures: Option<&Signatures>) {
-        let (relay, now) = (runtime.find_first_reachable(&self.relays), runtime.environment.now);
+        let (relay, now) = (runtime.select_leader(&self.relays), runtime.environment.now);
         let sent = self.sent.filter(|(other, ..)| *other == relay);
         if sent.is_some_and(|(.., is_signed)| is_signed || signatures.is_none()) {
             return;

@@ -12,7 +12,7 @@ use crate::{Mesh, NodeId, ZoneId};
 
 /// Returns the first reachable proposer, if this device takes a turn beside it.
 pub(super) fn find_passed_proposer(runtime: &Runtime) -> Option<NodeId> {
-    let first = runtime.find_first_reachable(&runtime.get_configuration().list_proposers());
+    let first = runtime.select_leader(&runtime.get_configuration().list_proposers());
     first.filter(|first| *first != runtime.environment.node)
 }
 

@@ -12,7 +12,7 @@ use crate::runtime::Runtime;
 use crate::wire::{Ballot, Certificate, Hello, HelloCause};
 
 fn request_hello(runtime: &mut Runtime, index: usize) {
-    runtime.transport.forwarder.neighbors.request_challenge(index, runtime.environment.now);
+    runtime.transport.forwarder.detector.neighbors.request_challenge(index, runtime.environment.now);
     runtime.environment.request_pass();
 }
 

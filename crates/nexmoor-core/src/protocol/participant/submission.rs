@@ -44,7 +44,7 @@ fn call_with_context<T>(runtime: &mut Runtime, draft: Draft, update: impl FnOnce
         draft,
         collectors: &list_collectors(runtime),
         target,
-        select_leader: &|members: &[NodeId]| runtime.find_first_reachable(members),
+        select_leader: &|members: &[NodeId]| runtime.select_leader(members),
         excuse_wait: &|start| environment.congestion.excuse_wait(start, policy.period.max(round_timeout)),
     })
 }
@@ -58,7 +58,7 @@ impl Participant {
     /// Keeps the leader up to date.
     pub(super) fn advance_submission(&mut self, runtime: &mut Runtime, trigger: RoundTrigger) {
         self.client.acknowledge_local_write(runtime);
-        let neighbors = &runtime.transport.forwarder.neighbors;
+        let neighbors = &runtime.transport.forwarder.detector.neighbors;
         let accused = neighbors.compute_mask(|neighbor| neighbor.has_sent_corrupt_data());
         let need = self.client.find_need(runtime.get_device_state(), accused, trigger);
         if need == Need::None && self.submitter.is_dormant() {

@@ -3,9 +3,9 @@
 //! A stand-in's timeout begins anew in each round, so a leader that passes every test and does no work would otherwise
 //! cost that timeout in every cycle. Only a leader's neighbors can name it, and each judges by its own outcomes.
 
-use super::outcomes::{Outcomes, View};
 use crate::Instant;
 use crate::environment::Environment;
+use crate::pipeline::{Outcomes, View};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::transport::MAX_EXCUSED_CYCLE_COUNT;
@@ -53,15 +53,15 @@ pub(crate) struct LeaderMonitor {
 /// Returns the bit of the neighbor that is the first proposer, or 0.
 fn compute_proposer_mask(runtime: &Runtime) -> u16 {
     let proposers = runtime.get_configuration().list_proposers();
-    runtime.transport.forwarder.neighbors.compute_mask(|neighbor| {
-        proposers.contains(&neighbor.node) && runtime.find_first_reachable(&proposers) == Some(neighbor.node)
+    runtime.transport.forwarder.detector.neighbors.compute_mask(|neighbor| {
+        proposers.contains(&neighbor.node) && runtime.select_leader(&proposers) == Some(neighbor.node)
     })
 }
 
 /// Returns a bit for each neighbor that is the first to collect or to compute for a region.
 fn compute_site_leader_mask(runtime: &Runtime) -> u16 {
     let configuration = runtime.get_configuration();
-    runtime.transport.forwarder.neighbors.compute_mask(|neighbor| {
+    runtime.transport.forwarder.detector.neighbors.compute_mask(|neighbor| {
         configuration.regions.iter().filter(|sites| sites.contains(neighbor.node)).any(|sites| {
             [sites.list_members(), sites.list_computing_members()].iter().any(|members| {
                 members.iter().find(|member| runtime.can_lead(sites, **member)) == Some(&neighbor.node)
@@ -103,7 +103,8 @@ fn is_served(runtime: &Runtime, outcomes: &Outcomes) -> bool {
 
 impl LeaderMonitor {
     fn judge_cycle(&mut self, runtime: &mut Runtime, ended: &DueCycle) {
-        let (environment, neighbors) = (&mut runtime.environment, &mut runtime.transport.forwarder.neighbors);
+        let (environment, neighbors) =
+            (&mut runtime.environment, &mut runtime.transport.forwarder.detector.neighbors);
         if ended.is_timely {
             (self.misses, self.judged_miss_count, self.excused_count) = (None, 0, 0);
             match self.remaining_cycle_count {

@@ -121,7 +121,7 @@ impl DiskMonitor {
             runtime.environment.poll_deadline(Timer::WriteTimeout, time);
         }
         let (round, has_write_failed) = (runtime.get_next_round(), has_write_failed(runtime));
-        runtime.transport.disk_faults.drop_expired(round);
+        runtime.transport.forwarder.detector.disk_faults.drop_expired(round);
         let is_failed = self.poll_slow_write(runtime) || has_write_failed;
         let is_member = is_failed && runtime.get_configuration().has_member(runtime.environment.node);
         self.has_failed_as_member = has_write_failed && (is_member || self.has_failed_as_member);

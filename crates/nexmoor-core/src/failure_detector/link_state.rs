@@ -201,7 +201,7 @@ impl LinkState {
     }
 
     /// Notes that the neighbor at `index` has sent an envelope with `route`, so that the death of a target is reported to it.
-    pub fn record_sender(&mut self, environment: &Environment, index: usize, route: &super::Route) {
+    pub fn record_sender(&mut self, environment: &Environment, index: usize, route: &crate::topology::Route) {
         let cycle = environment.get_cycle_position().cycle;
         if core::mem::replace(&mut self.sender_cycle, cycle) != cycle || self.senders.len() > MAX_TARGET_COUNT
         {
@@ -321,7 +321,8 @@ impl LinkState {
         else {
             return;
         };
-        let path = super::decode_trail(&environment.mesh, environment.node, trail).unwrap_or_default();
+        let path =
+            crate::topology::decode_trail(&environment.mesh, environment.node, trail).unwrap_or_default();
         let authors = path.iter().skip(1).filter_map(|node| self.degraded.get(node)).flatten();
         for author in Vec::from_iter(authors.copied().filter(|author| *author != environment.node)) {
             if let Some(held) =
