@@ -4,8 +4,9 @@ use nexmoor_core::NodeId;
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::wire::PartKey;
 use nexmoor_ledger::{Verification, Volumes};
-use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -58,13 +59,17 @@ fn a_power_failure_during_the_iteration_loses_no_delivered_allocation() {
 #[test]
 fn a_round_that_finishes_after_a_restart_replaces_its_provisional_parts() {
     let (scenario, offer_s) = build_iterating_scenario();
-    let scenario = (scenario.add_fault(FaultKind::Crash, 0..12, offer_s, offer_s + 1.0)).add_fault(
-        FaultKind::Crash,
-        0..12,
-        100.0,
-        101.0,
-    );
-    let (_, verification) = record_complete_ledger(&mut Simulation::new(&scenario, 1).unwrap(), 150.0, 179.0);
+    // A client without a reply would submit again, and the round of that input would replace the binding one.
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let is_acknowledged = |event: &&HistoryEvent| matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some());
+    simulation.run_until(offer_s);
+    assert!(simulation.wait_until(1.0, |simulation| simulation.get_history().iter().filter(is_acknowledged).count() == 12));
+    let crash_s = simulation.get_time_s();
+    assert!((0..12).all(|index| !simulation.is_settled(NodeId(index))));
+    for at_s in [crash_s, 100.0] {
+        simulation.inject_fault(&Fault::new(FaultKind::Crash, 0..12, at_s, at_s + 1.0)).unwrap();
+    }
+    let (_, verification) = record_complete_ledger(&mut simulation, 150.0, 179.0);
     assert_eq!((verification.valid_cycle_count, verification.unfinished_cycles), (3, vec![]));
 }
 
