@@ -61,9 +61,17 @@ fn a_round_that_finishes_after_a_restart_replaces_its_provisional_parts() {
     let (scenario, offer_s) = build_iterating_scenario();
     // A client without a reply would submit again, and the round of that input would replace the binding one.
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
-    let is_acknowledged = |event: &&HistoryEvent| matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some());
+    let is_acknowledged =
+        |event: &&HistoryEvent| matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some());
     simulation.run_until(offer_s);
-    assert!(simulation.wait_until(1.0, |simulation| simulation.get_history().iter().filter(is_acknowledged).count() == 12));
+    assert!(
+        simulation.wait_until(1.0, |simulation| simulation
+            .get_history()
+            .iter()
+            .filter(is_acknowledged)
+            .count()
+            == 12)
+    );
     let crash_s = simulation.get_time_s();
     assert!((0..12).all(|index| !simulation.is_settled(NodeId(index))));
     for at_s in [crash_s, 100.0] {

@@ -11,8 +11,9 @@ use nexmoor_core::{Mesh, NodeId, ZoneId};
 
 /// How many mutually distant devices stand for the edge of a zone.
 const LANDMARK_COUNT: usize = 8;
-/// The core prefers a leader with this many neighbors, and each one fewer costs an anchor this many hops.
-const LEADER_DEGREE: (usize, f64) = (4, 4.0);
+/// The other members of a site. Each one that an anchor's neighbors cannot supply costs it [`LACKING_MEMBER_HOPS`].
+const OTHER_MEMBER_COUNT: usize = 4;
+const LACKING_MEMBER_HOPS: f64 = 4.0;
 /// How many of the most central devices are compared as the root's anchor.
 const ROOT_CANDIDATE_COUNT: usize = 300;
 const COUNCIL_QUORUM: usize = 11;
@@ -68,6 +69,24 @@ fn estimate_quorum_delay(mesh: &Mesh, anchor: NodeId) -> u64 {
     farthest.map_or(0, |(_, delay)| delay)
 }
 
+/// Returns the size of the largest group of neighbors of `node` that short routes connect without it. A site around the
+/// end of a link between two farms would fall apart with its leader.
+fn count_connected_neighbors(mesh: &Mesh, node: NodeId) -> usize {
+    let list_others =
+        |of: NodeId| mesh.get_neighbors(of).iter().map(|next| next.node).filter(move |next| *next != node);
+    let are_near = |a: NodeId, b: NodeId| list_others(a).any(|next| next == b || mesh.are_neighbors(next, b));
+    let (mut remaining, mut max_count) = (Vec::from_iter(list_others(node)), 0);
+    while let Some(first) = remaining.pop() {
+        let (mut group, mut index) = (vec![first], 0);
+        while let Some(&member) = group.get(index) {
+            group.extend(remaining.extract_if(.., |other| are_near(member, *other)));
+            index += 1;
+        }
+        max_count = max_count.max(group.len());
+    }
+    max_count
+}
+
 struct AnchorSearch<'a> {
     mesh: &'a Mesh,
     hop_us: f64,
@@ -79,8 +98,8 @@ impl AnchorSearch<'_> {
     /// Returns the candidate with the least delay in microseconds and the least penalty, and penalizes its surroundings.
     fn select_anchor(&mut self, candidates: impl Iterator<Item = (NodeId, f64)>) -> Option<NodeId> {
         let compute_cost = |(node, delay_us): (NodeId, f64)| {
-            let lacking_count = LEADER_DEGREE.0.saturating_sub(self.mesh.get_neighbors(node).len());
-            let hop_count = self.penalties[node.to_index()] + LEADER_DEGREE.1 * lacking_count as f64;
+            let lacking_count = OTHER_MEMBER_COUNT.saturating_sub(count_connected_neighbors(self.mesh, node));
+            let hop_count = self.penalties[node.to_index()] + LACKING_MEMBER_HOPS * lacking_count as f64;
             ((delay_us + hop_count * self.hop_us) as u64, node)
         };
         let (_, anchor) = candidates.map(compute_cost).min()?;
