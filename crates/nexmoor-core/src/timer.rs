@@ -187,6 +187,8 @@ pub enum Timer {
     DeferredTraffic,
     /// A member fetches the decision of an outcome that it holds.
     DecisionFetch,
+    /// A spare member fetches a table that the first member of its site has had the time to get.
+    SpareTableFetch,
     /// A deferred item's dependencies are fetched.
     DependencyFetch,
     /// A backlogged device may answer the next fetches.

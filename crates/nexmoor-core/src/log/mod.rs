@@ -18,7 +18,6 @@ mod requests;
 mod shard;
 pub(crate) mod submitter;
 mod summarizer;
-mod tables;
 mod time_checks;
 
 pub(crate) use self::batches::Batches;
@@ -31,5 +30,4 @@ pub(crate) use self::rank::rank_batch;
 pub(crate) use self::requests::RoundRequests;
 pub(crate) use self::shard::ShardMember;
 pub(crate) use self::summarizer::Summarizer;
-pub(crate) use self::tables::TableFetcher;
 pub(crate) use self::time_checks::{build_input_clock, is_recent};

@@ -8,6 +8,7 @@ use alloc::collections::{BTreeMap, VecDeque};
 use crate::Instant;
 use crate::crypto::encode_value;
 use crate::environment::Environment;
+use crate::state_sync::DependencyState;
 use crate::transport::Arrival;
 use crate::wire::{Item, RequestBody};
 
@@ -16,12 +17,7 @@ const MAX_BYTES: usize = 256_000;
 pub(super) struct Pending {
     pub arrival: Arrival,
     time: Instant,
-    /// How many dependencies it lacks, and since when.
-    pub lacking: (usize, Instant),
-    /// Whether its source has been asked for what it lacks.
-    pub has_fetched: bool,
-    /// Whether it has replaced no earlier copy.
-    pub is_first_copy: bool,
+    pub dependencies: DependencyState,
     /// The size, once the item has been deferred.
     byte_count: Option<usize>,
 }
@@ -49,9 +45,11 @@ impl Inbox {
         self.0.push_back(Pending {
             arrival,
             time: now,
-            lacking: (0, now),
-            has_fetched: false,
-            is_first_copy: self.0.len() == item_count,
+            dependencies: DependencyState::Awaited {
+                count: 0,
+                since: now,
+                is_first_copy: self.0.len() == item_count,
+            },
             byte_count: None,
         });
     }

@@ -1,18 +1,19 @@
 //! A device's part in the sites of one region: dispatches the region's items to the modules that own them.
 
-use crate::log::{Batches, Collector, Summarizer, TableFetcher, send_operand};
+use crate::log::{Batches, Collector, Summarizer, send_operand};
 use crate::pipeline::{Computations, RegionStages, handle_reduce, handle_release};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::state_sync::TableSync;
 use crate::transport::Arrival;
 use crate::wire::{ConfirmationStatus, Dependency, Item, PackedShardBatch, Progress, RequestBody};
 use crate::{Mesh, NodeId, ZoneId};
 
 pub(super) struct SiteMember {
     region: ZoneId,
-    pub tables: TableFetcher,
+    pub tables: TableSync,
     pub collector: Collector,
     pub batches: Batches,
     summarizer: Summarizer,
@@ -23,7 +24,7 @@ impl SiteMember {
     pub fn new(mesh: &Mesh, region: ZoneId) -> Self {
         Self {
             region,
-            tables: TableFetcher::new(mesh, region),
+            tables: TableSync::new(mesh, region),
             collector: Collector::new(mesh, region),
             batches: Batches::new(region),
             summarizer: Summarizer::new(region),
@@ -52,6 +53,7 @@ impl SiteMember {
         self.collector.find_item(runtime, dependency).or_else(|| match dependency {
             Dependency::Batch(digest) => self.batches.find_item(runtime, digest),
             Dependency::Records(id) => self.batches.find_shard_item(runtime, id),
+            Dependency::TableDelta(digest, base) => self.tables.find_delta(runtime, digest, base),
             Dependency::Commits(prefix) => self.stages.find_commits(prefix),
             _ => None,
         })

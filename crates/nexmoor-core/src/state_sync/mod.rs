@@ -3,35 +3,24 @@
 //! Invariant: whatever is fetched is named by a hash or carries a certificate, so any holder may serve it.
 
 mod decisions;
+mod dependencies;
 pub(crate) mod outcomes;
+mod server;
+mod tables;
 
 use alloc::vec::Vec;
 
+use crate::NodeId;
 use crate::crypto::Digest;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::transport::Audience;
 use crate::wire::{Dependency, Item};
-use crate::{NodeId, ZoneId};
 
 pub(crate) use self::decisions::DecisionSync;
-
-/// Returns the members that may hold the state of `region`, in the order in which they are asked: this device's own site,
-/// the other sites, and then the former members, which may not have been superseded yet.
-pub(crate) fn list_region_holders(runtime: &Runtime, region: ZoneId) -> Vec<NodeId> {
-    let (mesh, node) = (&runtime.environment.mesh, runtime.environment.node);
-    let list_members = |sites: &crate::manifest::Sites| {
-        [
-            sites.find_site(node).map_or_else(Vec::new, |site| site.members.clone()),
-            sites.list_computing_members(),
-        ]
-        .concat()
-    };
-    let configurations = runtime.get_chain().list_configurations(mesh);
-    configurations
-        .flat_map(|(_, configuration)| list_members(configuration.get_sites(mesh, region)))
-        .collect()
-}
+pub(crate) use self::dependencies::{DependencyState, DependencySync};
+pub(crate) use self::server::{FetchServer, Holdings};
+pub(crate) use self::tables::TableSync;
 
 /// A fetch that is repeated until its caller stops publishing it. It turns to the next holder after a refusal or silence.
 pub(crate) struct Fetch {

@@ -1,21 +1,58 @@
 //! Leads a site through the phases of one input snapshot, and returns the certified aggregates to the root.
 
-use super::commits::CommitCollector;
-use super::state::reduce_region;
-use crate::pipeline::computation::Computation;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+use super::commits::CommitCollector;
+use super::state::reduce_region;
 use crate::crypto::Digest;
+use crate::pipeline::computation::Computation;
 use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime};
-use crate::wire::{Aggregate, Certified, Item, Progress, RequestBody, Threshold};
+use crate::wire::{Aggregate, Item, Phase, Progress, RequestBody, Threshold};
 use crate::{NodeId, ZoneId};
 
+enum State {
+    /// The commits of an iteration, the table or a detail are awaited.
+    Collecting,
+    Certifying(Aggregate),
+    /// The root has been sent this item, and gets it again whenever it repeats its request.
+    Delivered(Item),
+}
+
+/// The work on one phase.
 struct Reduction {
+    state: State,
     collector: CommitCollector,
-    aggregate: Option<Aggregate>,
-    certified: Option<Certified<Aggregate>>,
+}
+
+impl Reduction {
+    /// Returns the certified aggregate in the pass that obtains it. With `is_eager`, the first signers vote unasked.
+    fn poll_aggregate(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        (region, running): (ZoneId, (usize, &Phase)),
+        (threshold, is_eager): (&Threshold, bool),
+    ) -> Option<Item> {
+        if let State::Collecting = self.state {
+            self.collector.advance_collection(runtime, computation, running, &threshold.members)?;
+            let aggregate =
+                reduce_region(&runtime.environment, computation, region, running, &self.collector.prefixes);
+            self.state = State::Certifying(aggregate?);
+        }
+        let (State::Certifying(aggregate), phase) = (&self.state, running.1) else { return None };
+        let build_body =
+            || RequestBody::Reduce { phase: phase.id, region, commits: self.collector.prefixes.clone() };
+        let (topic, threshold) = (Topic::Reduce(phase.id, region), threshold.clone());
+        let certified = match is_eager && phase.query.iteration.is_none() {
+            true => runtime.poll_eager_certificate(topic, threshold, aggregate, build_body),
+            false => runtime.poll_certificate(topic, threshold, aggregate, build_body),
+        };
+        let item = Item::Aggregate(certified?.to_certificate());
+        self.state = State::Delivered(item.clone());
+        Some(item)
+    }
 }
 
 pub(super) struct Reducer {
@@ -36,9 +73,11 @@ impl Reducer {
     /// Sends the aggregates again if the request is a repetition, or comes from another proposer.
     pub fn handle_advance(&mut self, runtime: &mut Runtime, header: &RequestHeader, progress: Progress) {
         self.requested_count = self.requested_count.max(progress.phase_result_count);
-        if core::mem::replace(&mut self.requester, header.author) != header.author || header.is_repetition {
-            for aggregate in self.reductions.values().filter_map(|reduction| reduction.certified.as_ref()) {
-                runtime.send_reply(header.author, &Item::Aggregate(aggregate.to_certificate()));
+        let is_lost =
+            core::mem::replace(&mut self.requester, header.author) != header.author || header.is_repetition;
+        for reduction in self.reductions.values().filter(|_| is_lost) {
+            if let State::Delivered(item) = &reduction.state {
+                runtime.send_reply(header.author, item);
             }
         }
     }
@@ -59,41 +98,26 @@ impl Reducer {
     ) {
         let region = self.region;
         self.reductions.retain(|id, _| computation.find_phase(*id).is_some());
-        for (stage_index, phase) in
+        for (index, phase) in
             Vec::from_iter(computation.evaluator.list_phases().map(|(index, phase)| (index, phase.clone())))
         {
             // Only the site that has led an iteration can release its result, so none leads one unasked.
-            if phase.query.iteration.is_some()
-                && self.requested_count < computation.count_phase_results()
-                && !self.reductions.contains_key(&phase.id)
-            {
+            let is_unasked =
+                phase.query.iteration.is_some() && self.requested_count < computation.count_phase_results();
+            if is_unasked && !self.reductions.contains_key(&phase.id) {
                 continue;
             }
-            let start_reduction = || Reduction {
+            let reduction = self.reductions.entry(phase.id).or_insert_with(|| Reduction {
+                state: State::Collecting,
                 collector: CommitCollector::new(&runtime.environment, computation, region, &phase),
-                aggregate: None,
-                certified: None,
-            };
-            let Reduction { collector, aggregate, certified } =
-                self.reductions.entry(phase.id).or_insert_with(start_reduction);
-            let running = (stage_index, &phase);
-            if aggregate.is_none()
-                && collector.advance_collection(runtime, computation, running, &threshold.members).is_some()
-            {
-                *aggregate =
-                    reduce_region(&runtime.environment, computation, region, running, &collector.prefixes);
-            }
-            let (Some(aggregate), None) = (aggregate, &certified) else { continue };
-            let build_body =
-                || RequestBody::Reduce { phase: phase.id, region, commits: collector.prefixes.clone() };
-            let topic = Topic::Reduce(phase.id, region);
-            *certified = match is_eager && phase.query.iteration.is_none() {
-                true => runtime.poll_eager_certificate(topic, threshold.clone(), aggregate, build_body),
-                false => runtime.poll_certificate(topic, threshold.clone(), aggregate, build_body),
-            };
-            certified.iter().for_each(|aggregate| {
-                runtime.send_reply(self.requester, &Item::Aggregate(aggregate.to_certificate()))
             });
+            let aggregate = reduction.poll_aggregate(
+                runtime,
+                computation,
+                (region, (index, &phase)),
+                (threshold, is_eager),
+            );
+            aggregate.iter().for_each(|item| runtime.send_reply(self.requester, item));
         }
     }
 }

@@ -273,11 +273,12 @@ impl Release {
             }
             runtime.environment.request_pass();
         }
-        // A relay's failure becomes known only once a part has met it.
-        if let Some((parts, signatures)) =
-            self.certified.as_mut().filter(|_| self.releaser.is_in_transit(context.now))
-        {
-            parts.iter_mut().for_each(|part| part.send_part(runtime, Some(signatures)));
+        // A relay's failure becomes known only once a part has met it. The devices fetch after a later one.
+        if let Some((parts, signatures)) = &mut self.certified {
+            let is_recent = |part: &&mut Part| {
+                part.sent.is_some_and(|(_, time, _)| context.now < time + timing.get_round_timeout())
+            };
+            parts.iter_mut().filter(is_recent).for_each(|part| part.send_part(runtime, Some(signatures)));
         }
         if let Some((proposer, id)) = self.releaser.take_fulfilled_request(&context) {
             runtime.send_confirmation(proposer, id, ConfirmationStatus::Done);

@@ -15,6 +15,7 @@ mod lasting_failures;
 mod leaders;
 mod metastability;
 mod missing_devices;
+mod outcomes;
 mod overload;
 mod recovery;
 mod restarts;

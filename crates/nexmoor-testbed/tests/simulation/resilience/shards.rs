@@ -18,14 +18,14 @@ use crate::schedules::{
 const NODE_COUNT: u32 = 96;
 
 /// Returns two regions of four shards, in which every device reads 2 in the second cycle.
-fn create_shards() -> Scenario {
+pub(super) fn create_shards() -> Scenario {
     let mut scenario = create_regions().add_readings(1, |_| vec![2.0]);
     scenario.deployment.workflow.policy.shard_size = 14;
     scenario
 }
 
 /// Returns the shard whose collecting members hold the fewest other seats, and those members.
-fn select_shard(simulation: &Simulation) -> (ZoneId, Vec<NodeId>) {
+pub(super) fn select_shard(simulation: &Simulation) -> (ZoneId, Vec<NodeId>) {
     let configuration = simulation.get_mesh().get_first_configuration();
     let count_seats =
         |node: &NodeId| configuration.list_committees().filter(|other| other.contains(*node)).count();

@@ -3,14 +3,33 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::Fetch;
 use crate::crypto::Digest;
+use crate::manifest::Sites;
 use crate::runtime::{Runtime, Verdict};
-use crate::state_sync::{Fetch, list_region_holders};
 use crate::table::Table;
+use crate::timer::Timer;
 use crate::wire::{Dependency, Item};
-use crate::{Mesh, Round, ZoneId};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
-pub(crate) struct TableFetcher {
+/// Returns the members that may hold the state of `region`, in the order in which they are asked: this device's own site,
+/// the other sites, and then the former members, which may not have been superseded yet.
+fn list_region_holders(runtime: &Runtime, region: ZoneId) -> Vec<NodeId> {
+    let (mesh, node) = (&runtime.environment.mesh, runtime.environment.node);
+    let list_members = |sites: &Sites| {
+        [
+            sites.find_site(node).map_or_else(Vec::new, |site| site.members.clone()),
+            sites.list_computing_members(),
+        ]
+        .concat()
+    };
+    let configurations = runtime.get_chain().list_configurations(mesh);
+    configurations
+        .flat_map(|(_, configuration)| list_members(configuration.get_sites(mesh, region)))
+        .collect()
+}
+
+pub(crate) struct TableSync {
     region: ZoneId,
     entry_count: usize,
     /// The tables that are being fetched, each with the round that names it.
@@ -19,9 +38,11 @@ pub(crate) struct TableFetcher {
     decided: [Option<Arc<Table>>; 2],
     /// Whether this member has been asked for work since a table has been lacking.
     pub is_urgent: bool,
+    /// Since when a spare member has been free to fetch.
+    idle_since: Option<Instant>,
 }
 
-impl TableFetcher {
+impl TableSync {
     pub fn new(mesh: &Mesh, region: ZoneId) -> Self {
         Self {
             region,
@@ -29,6 +50,7 @@ impl TableFetcher {
             lacking: Vec::new(),
             decided: [None, None],
             is_urgent: false,
+            idle_since: None,
         }
     }
 
@@ -85,7 +107,7 @@ impl TableFetcher {
     }
 
     /// Also asks for any later decision, since every member has then deleted the table.
-    pub fn advance_fetches(&self, runtime: &mut Runtime) {
+    pub fn advance_fetches(&mut self, runtime: &mut Runtime) {
         // In a region of several shards, most members lack the table of each binding round, and no answer waits for them.
         let is_spare = !self.is_urgent
             && self.decided[0].is_some()
@@ -93,6 +115,18 @@ impl TableFetcher {
             && runtime.environment.get_due_cycle().is_some();
         if self.lacking.is_empty()
             || (is_spare && runtime.transport.poll_binding_round(&mut runtime.environment))
+        {
+            self.idle_since = None;
+            return;
+        }
+        // The first member of a site brings the table there, and the others get it from that member.
+        let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
+        let site = configuration.get_sites(&runtime.environment.mesh, self.region).find_site(node);
+        let time = *self.idle_since.get_or_insert(runtime.environment.now)
+            + runtime.environment.timing.get_local_timeout();
+        if is_spare
+            && site.is_some_and(|site| runtime.find_first_reachable(&site.members) != Some(node))
+            && !runtime.environment.poll_deadline(Timer::SpareTableFetch, time)
         {
             return;
         }
