@@ -1,6 +1,6 @@
 # The way down: regions evaluate their cells
 
-> Describes deleted code: the first protocol. Successor: [one-log.md](one-log.md), whose sites still evaluate their cells.
+> Describes deleted code: the first protocol. Successors: [one-log.md](one-log.md), whose sites still evaluate their cells, and [outcomes.md](outcomes.md).
 
 ## Problem
 

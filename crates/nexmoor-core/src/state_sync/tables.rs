@@ -125,7 +125,7 @@ impl TableSync {
         let time = *self.idle_since.get_or_insert(runtime.environment.now)
             + runtime.environment.timing.get_local_timeout();
         if is_spare
-            && site.is_some_and(|site| runtime.find_first_reachable(&site.members) != Some(node))
+            && site.is_some_and(|site| runtime.select_leader(&site.members) != Some(node))
             && !runtime.environment.poll_deadline(Timer::SpareTableFetch, time)
         {
             return;
