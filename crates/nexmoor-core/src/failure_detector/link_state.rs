@@ -26,6 +26,8 @@ const REPORT_LIFETIME_PERIODS: u32 = 12;
 const RENEWAL_LEAD_PERIODS: u32 = 3;
 const MAX_REPORT_COUNT: usize = 1024;
 const MAX_TARGET_COUNT: usize = 1024;
+/// The most hops between a leader and a signer that is near it.
+const MAX_NEAR_HOP_COUNT: usize = 4;
 /// The most adjacent dead devices whose failed links are shared as a whole. It covers a site and a few others.
 const MAX_DEAD_GROUP_SIZE: usize = 8;
 /// The neighbors whose reports make a device degraded, unless it has fewer. One corrupt neighbor or bad link does not.
@@ -97,6 +99,16 @@ impl LinkState {
             mesh.get_nodes().filter(|node| !is_reached[node.to_index()]).collect()
         };
         self.failed_links.is_empty() || !self.unreachable.get_or_init(compute_unreachable).contains(node)
+    }
+
+    /// Moves those of `members` to the end that the plan has near the first one, and that failed links have put far from it.
+    pub fn sort_detoured_last(&self, mesh: &Mesh, members: &mut [NodeId]) {
+        let Some(&first) = members.first().filter(|_| !self.failed_links.is_empty()) else { return };
+        let working = list_near_nodes(mesh, first, |link_index| !self.is_failed(link_index));
+        if !members.iter().all(|member| working.contains(member)) {
+            let planned = list_near_nodes(mesh, first, |_| true);
+            members.sort_by_key(|member| planned.contains(member) && !working.contains(member));
+        }
     }
 
     /// Returns the failed links that separate the unreachable `target` from this device.
@@ -402,6 +414,21 @@ fn find_degraded_devices<'a>(
         authors.len() == DEGRADED_REPORT_COUNT.min(mesh.get_neighbors(*node).len())
     });
     devices
+}
+
+/// Returns the devices within [`MAX_NEAR_HOP_COUNT`] hops of `source` over the links for which `is_usable` holds.
+fn list_near_nodes(mesh: &Mesh, source: NodeId, is_usable: impl Fn(u32) -> bool) -> Vec<NodeId> {
+    let (mut nodes, mut start) = (vec![source], 0);
+    for _ in 0..MAX_NEAR_HOP_COUNT {
+        for index in core::mem::replace(&mut start, nodes.len())..nodes.len() {
+            for neighbor in mesh.get_neighbors(nodes[index]) {
+                if is_usable(neighbor.link_index) && !nodes.contains(&neighbor.node) {
+                    nodes.push(neighbor.node);
+                }
+            }
+        }
+    }
+    nodes
 }
 
 /// Returns which devices a search from `source` reaches. `can_enter` takes a device and the link that leads to it.

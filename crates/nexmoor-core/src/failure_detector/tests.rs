@@ -70,3 +70,12 @@ fn complete_evidence_of_a_death_goes_to_a_neighbor_only_if_that_has_sent_to_the_
         assert_eq!(Vec::from_iter(authors), expected_authors);
     }
 }
+
+#[test]
+fn a_member_behind_a_failed_link_of_the_leader_comes_last() {
+    let (mut detector, mut environment) = create_detector();
+    deliver_report(&mut detector, &mut environment, 2, 0);
+    let mut members = [3, 2, 1, 4, 5].map(NodeId);
+    detector.links.sort_detoured_last(&environment.mesh, &mut members);
+    assert_eq!(members, [3, 4, 5, 2, 1].map(NodeId));
+}

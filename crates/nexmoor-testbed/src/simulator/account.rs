@@ -69,7 +69,7 @@ pub struct DeviceTraffic {
     pub messages: BytesByKind,
 }
 
-/// The account of one cycle. The binding round ends when its last device settles.
+/// The account of one cycle. The binding round ends when its last present device settles.
 #[derive(Clone, Debug, Serialize)]
 pub struct RoundAccount {
     /// The rounds, by number.
@@ -201,8 +201,11 @@ impl Simulation {
             }
             _ => None,
         }));
-        let settle_times_s =
-            find_settle_times(answers.iter().filter(|answer| answer.binding_cycle == Some(cycle)));
+        // An absent device may have returned long after the round.
+        let is_present = |answer: &&AnswerEvent| {
+            answer.binding_cycle == Some(cycle) && !answer.absent.contains(&answer.node)
+        };
+        let settle_times_s = find_settle_times(answers.iter().filter(is_present));
         let slowest = settle_times_s.iter().max_by(|first, second| first.1.total_cmp(second.1));
         let round_end_s = slowest.map_or(f64::INFINITY, |(_, time_s)| *time_s);
         let mut settle_s_by_region = BTreeMap::new();
