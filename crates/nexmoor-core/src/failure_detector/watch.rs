@@ -3,22 +3,31 @@
 //! A link notices its peer's death only under traffic. A leader that has received all it needs gets none, and a source turns
 //! to the next member only once all links of that leader have failed. With the probes, those links fail at the same time.
 
-use crate::Instant;
 use crate::environment::CyclePosition;
 use crate::manifest::Radio;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
+use crate::{Instant, Mesh, NodeId};
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The probe interval is at least the airtime of this many minimal frames.
 const PROBE_INTERVAL_FRAME_COUNT: u32 = 128;
+/// The neighbors of a leader that can each probe it in every interval.
+const WATCHER_COUNT: usize = 5;
 /// The watch starts this many probe intervals before the window ends, which lets a link fail before the batches arrive.
 const LEAD_INTERVAL_COUNT: u32 = 3;
 
-/// Returns how long a watched link may be idle before it is probed.
-pub(crate) fn compute_probe_interval(radio: &Radio) -> Duration {
+/// Returns the time between two checks of the watched links.
+fn compute_probe_interval(radio: &Radio) -> Duration {
     (radio.get_airtime(1) * PROBE_INTERVAL_FRAME_COUNT).max(MIN_PROBE_INTERVAL)
+}
+
+/// Returns how long a link to `leader` may be idle before it is probed. It grows with the square of the leader's neighbors, as
+/// the collisions between their probes would.
+pub(crate) fn compute_idle_time(mesh: &Mesh, leader: NodeId) -> Duration {
+    let factor = (mesh.get_neighbors(leader).len().pow(2) / WATCHER_COUNT.pow(2)).max(1);
+    compute_probe_interval(&mesh.get_manifest().radio) * factor as u32
 }
 
 /// The schedule of the probes.
