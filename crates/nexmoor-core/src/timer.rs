@@ -57,18 +57,12 @@ pub enum Timer {
     FullPollStart,
     /// A full poll may close.
     FullPollEnd,
-    /// A full poll stops waiting for any device.
+    /// A full poll stops waiting for the late devices and shards.
     FullPollGrace,
-    /// A full poll stops waiting for the successors of provisional records.
-    ProvisionalRecordTimeout,
-    /// A full poll stops waiting for devices that it has polled repeatedly.
-    FullPollTimeout,
     /// A collecting leader polls the overdue devices again.
     PollRepetition,
     /// A collecting leader sends its signers a chunk that is not full.
     ChunkFlush,
-    /// A full poll stops waiting for the collecting sites of the late shards.
-    ShardCarry,
     /// The leader may send the next receipts and hints.
     RecordReceipt,
     /// A restarted leader asks for the records that it had confirmed.

@@ -34,6 +34,8 @@ pub(crate) enum State<D> {
 pub(crate) enum Event<S, D> {
     /// Starts a gather, or replaces the open one.
     Opened(Gather<S>),
+    /// Ends the gather without a draft.
+    Cancelled,
     /// A source has answered the gather.
     Heard(S),
     /// The level has built the draft that [`Action::Close`] has asked for.
@@ -99,10 +101,21 @@ impl<S: Ord, D> Aggregator<S, D> {
         self.gather.as_ref()
     }
 
+    pub fn get_draft(&self) -> Option<&D> {
+        match &self.state {
+            State::Collecting => None,
+            State::Certifying(draft) | State::Delivering(draft) | State::Done(draft) => Some(draft),
+        }
+    }
+
     pub fn handle_event(&mut self, event: Event<S, D>) {
         self.state = match (core::mem::take(&mut self.state), event) {
             (state, Event::Opened(gather)) => {
                 self.gather = Some(gather);
+                state
+            }
+            (state, Event::Cancelled) => {
+                self.gather = None;
                 state
             }
             (state, Event::Heard(source)) => {

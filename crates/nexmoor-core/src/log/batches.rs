@@ -2,7 +2,7 @@
 //!
 //! Invariant: a member signs a batch only once its table is durable.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -15,12 +15,29 @@ use crate::environment::Environment;
 use crate::log::{find_expired_cycle, rank_batch};
 use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::table::Table;
+use crate::table::{BatchClock, Table};
 use crate::wire::{
     Batch, BatchHeader, Certificate, Certified, ChunkId, ChunkSelection, ConfirmationStatus, Dependency,
     Item, NodeSet, PackedShardBatch, Record, RecordChunk, Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
+
+/// Returns the table of `round` that takes the later entries of `others`, which follow from `base`, and then applies `records`.
+/// Those are of distinct devices.
+pub(super) fn unite_tables<'a, 'b>(
+    mesh: &Mesh,
+    (round, clock): (Round, Option<BatchClock>),
+    base: &Table,
+    others: impl Iterator<Item = &'b Table>,
+    records: impl Iterator<Item = &'a Record>,
+) -> Table {
+    others.fold(base.clone(), |table, other| table.merge_table(other, base)).apply_records(
+        mesh,
+        round,
+        clock.as_ref(),
+        records,
+    )
+}
 
 /// A certified batch whose table is stored.
 pub(super) struct HeldBatch {
@@ -136,25 +153,6 @@ impl Batches {
         batches.find(|batch| batch.table == digest || batch.get_digest(mesh) == digest)
     }
 
-    /// Returns the next table from the `merged` batches and the last of `records` of each device, if those batches and
-    /// the decided table are held. The batch closes at the Unix time `closed_ms`.
-    pub(super) fn build_table<'a>(
-        &self,
-        runtime: &Runtime,
-        merged: &[Digest],
-        records: impl Iterator<Item = &'a Record>,
-        closed_ms: u64,
-    ) -> Option<Table> {
-        let (mesh, base) = (&runtime.environment.mesh, runtime.find_decided_table(self.region)?);
-        let table = merged.iter().try_fold(Table::clone(base), |table, digest| {
-            let other = runtime.find_table(self.region, self.find_batch(mesh, *digest)?.table)?;
-            Some(table.merge_table(other, base))
-        })?;
-        let records = BTreeMap::from_iter(records.map(|record| (record.node, record)));
-        let clock = build_batch_clock(runtime, closed_ms / 1000);
-        Some(table.apply_records(mesh, self.round, clock.as_ref(), records.into_values()))
-    }
-
     /// Votes for the batch of the `merged` batches and the records in `selection`, once its table is durable. Refuses it
     /// at the leader's limit of tables. A member of another site only stores the table, and then needs no delta.
     pub fn handle_sign_batch(
@@ -172,21 +170,22 @@ impl Batches {
             return Verdict::Done;
         }
         let (mesh, Self { region, round, .. }) = (runtime.environment.mesh.clone(), &*self);
-        let (records, lacking_chunks) = match self.chunks.select_records(&mesh, *region, selection) {
-            Ok(records) => (records, Vec::new()),
-            Err(lacking) => (Vec::new(), lacking),
-        };
+        let find_table =
+            |digest: &Digest| runtime.find_table(*region, self.find_batch(&mesh, *digest)?.table);
         let lacking_batches =
-            merged.iter().copied().filter(|digest| self.find_batch(&mesh, *digest).is_none());
-        let lacking = [lacking_chunks, lacking_batches.map(Dependency::Batch).collect()].concat();
-        let records = records.into_iter();
-        let table = lacking
-            .is_empty()
-            .then(|| self.build_table(runtime, merged, records, header.closed_ms))
-            .flatten();
-        let Some((table, base)) = table.zip(runtime.find_decided_table(*region)) else {
-            return Verdict::Lacking(lacking);
+            merged.iter().copied().filter(|digest| find_table(digest).is_none()).map(Dependency::Batch);
+        let (records, lacking_batches) =
+            (self.chunks.select_records(&mesh, *region, selection), Vec::from_iter(lacking_batches));
+        let (records, base) = match (records, runtime.find_decided_table(*region)) {
+            (Ok(records), Some(base)) if lacking_batches.is_empty() => (records, base),
+            (records, _) => {
+                return Verdict::Lacking([records.err().unwrap_or_default(), lacking_batches].concat());
+            }
         };
+        let (others, clock) =
+            (merged.iter().filter_map(find_table), build_batch_clock(runtime, header.closed_ms / 1000));
+        let table =
+            unite_tables(&mesh, (*round, clock), base, others.map(|table| &**table), records.into_iter());
         let table = table.revert_presence(&mesh, *region, base, unheard);
         let statement =
             Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh);
@@ -279,15 +278,13 @@ impl Batches {
         self.list_eligible(runtime).max_by_key(|held| held.get_rank(&runtime.environment))
     }
 
-    /// Returns the best batch of each leader, the best of all first.
-    pub(super) fn list_rivals(&self, environment: &Environment) -> Vec<Batch> {
-        let mut batches = Vec::from_iter(&self.certified);
-        batches.sort_by_key(|held| core::cmp::Reverse(held.get_rank(environment)));
-        let mut leaders = BTreeSet::new();
-        batches
-            .into_iter()
-            .map(|held| *held.batch)
-            .filter(|batch| leaders.insert(batch.header.leader))
+    /// Returns the best batch of each leader with its table, the best of all first.
+    pub(super) fn list_rivals(&self, runtime: &Runtime) -> Vec<(Batch, Arc<Table>)> {
+        let (mut batches, mut leaders) = (Vec::from_iter(&self.certified), BTreeSet::new());
+        batches.sort_by_key(|held| core::cmp::Reverse(held.get_rank(&runtime.environment)));
+        let best =
+            batches.into_iter().map(|held| *held.batch).filter(|batch| leaders.insert(batch.header.leader));
+        best.filter_map(|batch| Some((batch, runtime.find_table(self.region, batch.table)?.clone())))
             .collect()
     }
 

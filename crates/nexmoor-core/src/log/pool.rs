@@ -7,7 +7,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Deref;
 
-use super::chunks::{AttestedChunk, CHUNK_SIZE, Chunk, compute_chunk_id};
+use super::chunks::{AttestedChunk, CHUNK_SIZE, Chunk, compute_chunk_id, compute_record_capacity};
 use crate::wire::{ChunkId, ChunkSelection, Record, RecordChunk, Signed};
 use crate::{NodeId, Round, ZoneId};
 
@@ -133,7 +133,7 @@ impl RecordPool {
 
     /// Drops the signed chunks from before the round that precedes `round`, and those that are not within the latest
     /// `record_limit` sent records. Their current records count as unsent.
-    pub fn expire_chunks(&mut self, round: Round, record_limit: usize) {
+    fn expire_chunks(&mut self, round: Round, record_limit: usize) {
         let is_expired = |ListedChunk { chunk, origin: (sent_round, start_count), .. }: &mut ListedChunk| {
             matches!(chunk, Chunk::Signed(_))
                 && (sent_round.get_next() < round || self.sent_count - *start_count > record_limit)
@@ -144,8 +144,24 @@ impl RecordPool {
         }
     }
 
-    /// Returns the next chunk to send. It has fewer records than fit only if `is_closing`.
-    pub fn take_chunk(&mut self, is_closing: bool) -> Option<Arc<RecordChunk>> {
+    /// Returns the chunks to send in `round`, for a zone of `node_count` devices. The last has fewer records than fit only if
+    /// `is_closing`.
+    pub fn take_chunks(
+        &mut self,
+        round: Round,
+        node_count: usize,
+        is_closing: bool,
+    ) -> Vec<Arc<RecordChunk>> {
+        // The margin covers chunks that arrive out of order. It leaves room for a record of every device.
+        let record_limit = compute_record_capacity(node_count) * 3 / 4;
+        let take_next = || {
+            self.expire_chunks(round, record_limit);
+            self.take_chunk(is_closing)
+        };
+        core::iter::from_fn(take_next).collect()
+    }
+
+    fn take_chunk(&mut self, is_closing: bool) -> Option<Arc<RecordChunk>> {
         let unsent = self.records.values().filter_map(|pooled| match &pooled.record {
             VerifiedRecord::Signed(signed) if pooled.chunk.is_none() => Some(signed.clone()),
             _ => None,

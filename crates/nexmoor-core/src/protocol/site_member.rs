@@ -1,6 +1,6 @@
 //! A device's part in the sites of one region: dispatches the region's items to the modules that own them.
 
-use crate::log::{Batches, Collector, Summarizer, send_operand};
+use crate::log::{Batches, RegionLeader, Summarizer};
 use crate::pipeline::{Computations, RegionStages, handle_reduce, handle_release};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -14,7 +14,7 @@ use crate::{Mesh, NodeId, ZoneId};
 pub(super) struct SiteMember {
     region: ZoneId,
     pub tables: TableSync,
-    pub collector: Collector,
+    pub leader: RegionLeader,
     pub batches: Batches,
     summarizer: Summarizer,
     pub stages: RegionStages,
@@ -25,7 +25,7 @@ impl SiteMember {
         Self {
             region,
             tables: TableSync::new(mesh, region),
-            collector: Collector::new(mesh, region),
+            leader: RegionLeader::new(region),
             batches: Batches::new(region),
             summarizer: Summarizer::new(region),
             stages: RegionStages::new(region),
@@ -43,14 +43,14 @@ impl SiteMember {
         });
         let proposals = current.map(|computation| &computation.proposal).chain([&latest]);
         self.tables.update_needs(runtime, proposals.map(|proposal| (proposal.tables[index], proposal.round)));
-        self.collector.follow_log(runtime);
         self.batches.follow_log(runtime);
+        self.leader.follow_log(runtime, &self.batches);
         self.summarizer.follow_log(runtime);
         self.stages.attach_tables(runtime, computations);
     }
 
     pub fn find_item(&self, runtime: &Runtime, dependency: Dependency) -> Option<Item> {
-        self.collector.find_item(runtime, dependency).or_else(|| match dependency {
+        self.leader.find_item(runtime, dependency).or_else(|| match dependency {
             Dependency::Batch(digest) => self.batches.find_item(runtime, digest),
             Dependency::Records(id) => self.batches.find_shard_item(runtime, id),
             Dependency::TableDelta(digest, base) => self.tables.find_delta(runtime, digest, base),
@@ -65,12 +65,9 @@ impl SiteMember {
         computations: &mut Computations,
         arrival: &Arrival,
     ) {
-        let Item::Record { record, needs_reply, is_for_recipient } = &arrival.item else { return };
+        let Item::Record { record, .. } = &arrival.item else { return };
         self.tables.is_urgent = true;
-        let is_for_recipient = *is_for_recipient
-            && (arrival.source != record.content.node
-                || self.collector.may_stand_in(runtime, &record.content));
-        if self.collector.handle_record(runtime, (record, arrival.source), *needs_reply, is_for_recipient) {
+        if self.leader.handle_record(runtime, &self.batches, arrival) {
             self.stages.handle_fetch(runtime, computations, record.content.node, (&[], true), false);
         }
     }
@@ -87,17 +84,14 @@ impl SiteMember {
             Ok(chunk) => chunk,
             Err(verdict) => return verdict,
         };
-        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
-        let sites = configuration.get_sites(&mesh, self.region);
-        if let Some(site) = sites.find_site(runtime.environment.node).filter(|_| is_offer) {
+        if is_offer
+            && runtime
+                .get_configuration()
+                .get_sites(&runtime.environment.mesh, self.region)
+                .contains(runtime.environment.node)
+        {
             self.tables.is_urgent = true;
-            self.collector.handle_shard_batch(runtime, &chunk, source);
-            send_operand(
-                runtime,
-                self.region,
-                site,
-                &Item::ShardBatch { batch: packed.clone(), is_offer: false },
-            );
+            self.leader.handle_shard_batch(runtime, &self.batches, &chunk, source);
             runtime.send_confirmation(source, chunk.digest, ConfirmationStatus::Done);
         }
         Verdict::Done
@@ -193,7 +187,7 @@ impl SiteMember {
                 return Verdict::Done;
             }
             RequestBody::Collect { cycle, .. } if is_from_root => {
-                if !self.collector.handle_collect(runtime, *cycle) {
+                if !self.leader.handle_collect(runtime, &self.batches, *cycle) {
                     runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
                     return Verdict::Done;
                 }
@@ -218,15 +212,14 @@ impl SiteMember {
     /// Does the work that is due. A former member only finishes the rounds in which it was one.
     pub fn advance_member(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
         if self.stages.advance_tasks(runtime, computations) {
-            self.collector.request_rerun(runtime.environment.now);
+            self.leader.request_rerun(runtime.environment.now);
         }
         let configuration = runtime.get_configuration();
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
         let is_proposed = computations.find_endorsement(runtime).is_some();
         let is_computing = computations.poll_running_phases(runtime);
         let is_iterating = computations.poll_binding_iteration(runtime);
-        self.collector.defer_inputs(runtime, is_iterating);
-        self.collector.advance_batch(runtime, &self.batches, sites, (is_proposed, is_computing));
+        self.leader.advance_batch(runtime, &self.batches, [is_proposed, is_computing, is_iterating]);
         if let Some(site) = sites.find_site(runtime.environment.node) {
             self.tables.advance_fetches(runtime);
             self.summarizer.advance_summary(runtime, &self.batches, site, is_proposed);

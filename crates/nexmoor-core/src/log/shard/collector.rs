@@ -8,7 +8,7 @@ use core::cmp::Ordering;
 
 use crate::aggregator::{self, Aggregator, Cause, Event, Gather, State};
 use crate::crypto::Digest;
-use crate::log::chunks::{AttestedChunk, Chunk, compute_record_capacity};
+use crate::log::chunks::{AttestedChunk, Chunk};
 use crate::log::poll_times::PollTimes;
 use crate::log::pool::{RecordPool, VerifiedRecord};
 use crate::log::receipts::Receipts;
@@ -363,14 +363,11 @@ impl ShardCollector {
     }
 
     fn send_chunks(&mut self, context: &Context<'_>, is_flushing: bool, actions: &mut Vec<Action>) {
-        let action_count = actions.len();
-        loop {
-            self.pool.expire_chunks(Round(0), compute_record_capacity(context.nodes.len()) * 3 / 4);
-            let Some(chunk) = self.pool.take_chunk(is_flushing) else { break };
-            actions.push(Action::SendChunk(chunk));
-        }
-        self.unsent_since.take_if(|_| is_flushing || actions.len() > action_count);
-        if let Some(pending) = self.pending.as_mut().filter(|_| actions.len() > action_count) {
+        let chunks = self.pool.take_chunks(Round(0), context.nodes.len(), is_flushing);
+        let has_sent = !chunks.is_empty();
+        actions.extend(chunks.into_iter().map(Action::SendChunk));
+        self.unsent_since.take_if(|_| is_flushing || has_sent);
+        if let Some(pending) = self.pending.as_mut().filter(|_| has_sent) {
             let records = Vec::from_iter(self.pool.list_records().cloned());
             let bytes = pack_records(&records, context.nodes, context.field_count, &self.reference.records);
             pending.is_large = bytes.len() > MAX_HELD_BYTES;

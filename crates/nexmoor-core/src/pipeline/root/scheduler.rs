@@ -185,7 +185,7 @@ impl Scheduler {
             false => demand.latest_time.max(earliest) + quiet_time,
         };
         let is_in_window = environment.get_cycle_position().is_in_window;
-        let has_time = (is_in_window && demand.is_urgent && environment.poll_spare_time())
+        let has_time = (is_in_window && demand.is_urgent && environment.has_spare_time())
             || ((!is_in_window || demand.is_carried_over) && environment.fits_before_scheduled_round());
         let is_admitted = has_time
             && environment.poll_deadline(Timer::RoundAdmission, budget_time.min(quiet_end).max(earliest));

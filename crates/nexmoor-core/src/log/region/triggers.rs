@@ -1,13 +1,13 @@
-//! Decides how urgently a record needs a round, within its device's `rounds_per_device`.
+//! Decides how urgently a record needs a round, within its device's `rounds_per_device`, and when such records close a batch.
 
 use alloc::collections::BTreeMap;
 
+use super::context::Context;
 use crate::environment::Environment;
-use crate::runtime::Runtime;
-use crate::table::Entry;
+use crate::table::{Entry, TableStore};
 use crate::time::Duration;
 use crate::wire::{Record, RoundTrigger};
-use crate::{NodeId, Round};
+use crate::{Instant, NodeId, Round};
 
 /// The shortest period in which a device that asks for full polls gets all of its `rounds_per_device`.
 const FULL_BUDGET_PERIOD: Duration = Duration::from_secs(300);
@@ -80,28 +80,27 @@ impl DeviceBudgets {
     /// `was_unreachable` says that the full poll has not waited for this one.
     pub fn charge_record(
         &mut self,
-        runtime: &Runtime,
+        context: &Context<'_>,
         (entry, record): (&Entry, &Record),
         pending: RoundTrigger,
         was_unreachable: bool,
     ) -> RoundTrigger {
-        let (environment, round) = (&runtime.environment, runtime.get_next_round());
+        let (environment, round) = (context.environment, context.get_round());
         if self.0 != environment.get_cycle_position().cycle {
             *self = Self(environment.get_cycle_position().cycle, BTreeMap::new());
         }
-        let (mesh, header) = (&environment.mesh, runtime.get_latest_proposal().get_header());
-        let is_awaited = runtime.get_latest_proposal().is_timed_out(record.node)
-            || header.is_some_and(|header| header.membership.missing.contains(record.node));
+        let mesh = context.get_mesh();
+        let is_awaited = context.latest.is_timed_out(record.node)
+            || context.is_listed(record.node, |membership| &membership.missing);
         let is_recovery = entry.record_version.boot != record.record_version.boot
             || (is_awaited && !repeats_conflict(entry, record));
         // An accused device's records pass only now and then, and each would cost a round. One accuser may be lying, so the
         // device must also be excluded, unreachable, or without another neighbor.
         let is_accused = || {
-            let table = runtime.find_decided_table(mesh.get_node_region(record.node));
-            table.is_some_and(|table| table.list_accusers(mesh, record.node).next().is_some())
-                && (header.is_some_and(|header| header.membership.excluded.contains(record.node))
+            context.base.is_some_and(|table| table.list_accusers(mesh, record.node).next().is_some())
+                && (context.is_listed(record.node, |membership| &membership.excluded)
                     || mesh.get_neighbors(record.node).len() == 1
-                    || !runtime.transport.is_reachable(environment, record.node))
+                    || !context.device.is_reachable(record.node))
         };
         let has_input = has_new_input(entry, record) && !is_accused();
         let has_change = is_recovery || has_input || entry.is_faulty || entry.accused & !record.accused != 0;
@@ -130,5 +129,78 @@ impl DeviceBudgets {
             _ if has_change => RoundTrigger::Input,
             _ => RoundTrigger::None,
         }
+    }
+}
+
+/// The records with a trigger that the latest batch lacks.
+#[derive(Clone, Copy)]
+pub(super) struct Pending {
+    /// Their most urgent trigger.
+    pub trigger: RoundTrigger,
+    /// When the first and the latest arrived. Beside more urgent records, those with only a new input do not count.
+    times: [Instant; 2],
+}
+
+/// The triggers of one round's records.
+#[derive(Default)]
+pub(super) struct Triggers {
+    /// The most urgent of all.
+    pub highest: RoundTrigger,
+    pub pending: Option<Pending>,
+}
+
+/// Returns how many batches of a round may answer a trigger. The full poll keeps the rest of those that the signers allow.
+pub(super) fn get_batch_limit(has_full_poll: bool) -> usize {
+    TableStore::MAX_TABLES_PER_LEADER - if has_full_poll { 1 } else { 3 }
+}
+
+impl Triggers {
+    /// Notes a record with `trigger` that has arrived at `time`.
+    pub fn add_trigger(&mut self, time: Instant, trigger: RoundTrigger) {
+        if trigger > RoundTrigger::None {
+            self.highest = self.highest.max(trigger);
+            self.pending
+                .take_if(|pending| pending.trigger == RoundTrigger::Input && trigger > RoundTrigger::Input);
+            let pending = self.pending.get_or_insert(Pending { trigger, times: [time; 2] });
+            pending.trigger = pending.trigger.max(trigger);
+            if trigger > RoundTrigger::Input || pending.trigger == RoundTrigger::Input {
+                pending.times[1] = pending.times[1].max(time);
+            }
+        }
+    }
+
+    /// Returns when the pending records call for a batch after `batch_count` others, of which `batch_limit` are allowed. Inputs wait
+    /// until they stop arriving, since the round would otherwise be outdated at once.
+    pub fn find_close_time(
+        &self,
+        context: &Context<'_>,
+        [batch_count, batch_limit]: [usize; 2],
+        has_draft: bool,
+    ) -> Option<Instant> {
+        let (Pending { trigger, times: [first, latest] }, environment) = (self.pending?, context.environment);
+        let is_carried_over = environment.fits_before_scheduled_round()
+            && environment.precedes_cycle(if trigger == RoundTrigger::Input { latest } else { first });
+        (environment.has_spare_time() || is_carried_over).then_some(())?;
+        let (remaining_count, transit_time) = (batch_limit.saturating_sub(batch_count), context.transit_time);
+        let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
+        Some(match trigger {
+            _ if remaining_count == 0 && has_draft => return None,
+            // The round may be far off, so the last batches are kept for the final records. A pause in a stream of
+            // them, as in a crash loop, may use up one.
+            _ if (1..=2).contains(&remaining_count) => latest + quiet_time * 2,
+            RoundTrigger::None | RoundTrigger::Input
+                if environment.get_due_cycle().is_none() && !is_carried_over =>
+            {
+                return None;
+            }
+            RoundTrigger::None | RoundTrigger::Input => latest + quiet_time,
+            RoundTrigger::Straggler | RoundTrigger::Recovery => {
+                (latest + transit_time / 2).min(first + transit_time * 4)
+            }
+            RoundTrigger::Client | RoundTrigger::FullPoll if remaining_count == 0 => first,
+            RoundTrigger::Client | RoundTrigger::FullPoll => {
+                first + environment.timing.get_batch_interval() / 4 * (1 << batch_count.saturating_sub(1))
+            }
+        })
     }
 }

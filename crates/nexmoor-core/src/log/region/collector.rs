@@ -1,0 +1,530 @@
+//! The state machine of a region's leader: takes records and shard batches, and decides when they close a batch. No safety
+//! property rests on this module.
+//!
+//! The root takes one batch of a region. So each batch unites the pool with the other leaders' batches, or every further
+//! leader would cost a further round.
+
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::context::{Action, Actions, Context};
+use super::full_poll::{FullPoll, Source, list_heard_elsewhere};
+use super::intake::{Delivery, Intake};
+use super::triggers::{DeviceBudgets, Triggers, get_batch_limit};
+use crate::aggregator::{self, Aggregator, Event, State};
+use crate::crypto::Digest;
+use crate::log::batches::unite_tables;
+use crate::log::chunks::{AttestedChunk, Chunk};
+use crate::log::find_expired_cycle;
+use crate::log::poll_times::polls_provisional;
+use crate::log::pool::VerifiedRecord;
+use crate::log::rank::{find_ended_cycle, find_full_poll_cycle, is_current_full_poll};
+use crate::table::{Entry, Table, TableStore};
+use crate::timer::Timer;
+use crate::wire::{Batch, BatchHeader, ChunkId, ChunkSelection, NodeSet, Record, RequestBody, RoundTrigger};
+use crate::{Instant, NodeId, Round};
+
+/// A closed batch.
+pub(super) struct Draft {
+    pub batch: Batch,
+    /// The tables of the batches that it unites.
+    pub merged: Vec<Digest>,
+    pub chunks: Vec<(ChunkId, Chunk)>,
+    selection: ChunkSelection,
+    unheard: NodeSet,
+    /// Whether it repeats a table that the signers hold, and so does not count against their limit.
+    pub is_repeated: bool,
+    close_time: Instant,
+}
+
+impl Draft {
+    pub fn build_request(&self) -> RequestBody {
+        let Batch { round, region, header, .. } = self.batch;
+        let (merged, chunks, unheard) = (self.merged.clone(), self.selection.clone(), self.unheard.clone());
+        RequestBody::SignBatch { round, region, header, merged, chunks, unheard }
+    }
+}
+
+/// What holds back a batch, apart from the collector's own state.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    /// Whether the round has a proposal, whose decision a further batch would only delay.
+    pub is_proposed: bool,
+    /// Whether the phases of the latest round run, which a batch for a waiting client would delay.
+    pub is_computing: bool,
+    /// Whether the poll of the devices is finished or has been repeated.
+    pub is_poll_repeated: bool,
+}
+
+/// The state that ends with the round.
+#[derive(Default)]
+struct Attempt {
+    round: Round,
+    aggregator: Aggregator<Source, Draft>,
+    /// Whether the pool has been checked against the round's base table.
+    is_checked: bool,
+    full_poll: Option<FullPoll>,
+    /// The devices that the full poll has not waited for, since no path led to them.
+    unreachable: NodeSet,
+    triggers: Triggers,
+    /// Whether this member needs the round itself, whichever member holds the records.
+    needs_rerun: bool,
+    /// The trigger that the root has been told of since the latest batch, and whether it may wait for a batch of this leader.
+    announced_trigger: RoundTrigger,
+    is_awaited: bool,
+    /// The batches of [`Device::list_rivals`](super::context::Device::list_rivals) at the previous step.
+    rivals: Vec<Batch>,
+    /// The tables of this leader's batches, and the number of those, also of earlier boots.
+    tables: BTreeSet<Digest>,
+    batch_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Collector {
+    pub intake: Intake,
+    budgets: DeviceBudgets,
+    attempt: Attempt,
+    /// The latest cycle whose full poll this member has started.
+    polled_cycle: Option<u64>,
+}
+
+/// Returns whether two tables have the same boots and inputs, and without replicas the same present devices. Each poll
+/// gets a new record, so their record versions often differ.
+fn has_same_content(context: &Context<'_>, first: &Table, second: &Table) -> bool {
+    let get_content = |entry: &Entry| {
+        let presence = Some(entry.record_round).filter(|_| !context.has_replicas());
+        (entry.record_version.boot, entry.input.as_ref().map(|input| input.id), presence)
+    };
+    first.get_entries().iter().map(get_content).eq(second.get_entries().iter().map(get_content))
+}
+
+/// Returns the next table from `rivals` and `records`, for a batch that closes now.
+fn build_table<'a>(
+    context: &Context<'_>,
+    rivals: &[(Batch, Arc<Table>)],
+    records: impl Iterator<Item = &'a Record>,
+) -> Option<Table> {
+    let clock = context.device.build_batch_clock(context.environment.get_mesh_time().as_secs());
+    let others = rivals.iter().map(|(_, table)| &**table);
+    Some(unite_tables(context.get_mesh(), (context.get_round(), clock), context.base?, others, records))
+}
+
+impl Collector {
+    pub fn get_state(&self) -> &State<Draft> {
+        self.attempt.aggregator.get_state()
+    }
+
+    pub fn get_draft(&self) -> Option<&Draft> {
+        self.attempt.aggregator.get_draft()
+    }
+
+    pub fn get_full_poll(&self) -> Option<&FullPoll> {
+        self.attempt.full_poll.as_ref()
+    }
+
+    /// Returns the full poll whose collecting sites are being asked.
+    pub fn get_delegating_poll(&self) -> Option<&FullPoll> {
+        self.get_full_poll().filter(|poll| !poll.is_closed && self.attempt.is_checked)
+    }
+
+    pub fn has_rivals(&self) -> bool {
+        !self.attempt.rivals.is_empty()
+    }
+
+    pub fn has_pending_records(&self) -> bool {
+        self.attempt.triggers.pending.is_some()
+    }
+
+    pub fn get_round(&self) -> Round {
+        self.attempt.round
+    }
+
+    /// Starts on the round after the latest decision, in which this leader's disk holds `batch_count` of its tables.
+    pub fn start_round(&mut self, context: &Context<'_>, batch_count: usize) {
+        let Attempt { tables, full_poll, is_awaited, announced_trigger, .. } = &self.attempt;
+        let is_decided = |table: &Digest| context.latest.tables.contains(table);
+        // The late answers to a stand-in's full poll must not go back to the leader that has failed.
+        if tables.iter().any(is_decided) && full_poll.as_ref().is_some_and(|poll| !poll.was_first) {
+            self.intake.pool.update_requests(|_| true);
+        }
+        let is_served = *announced_trigger == RoundTrigger::None
+            && self.get_draft().is_some_and(|draft| is_decided(&draft.batch.table));
+        self.attempt = Attempt {
+            round: context.get_round(),
+            is_awaited: *is_awaited && !is_served,
+            batch_count,
+            ..Attempt::default()
+        };
+        self.intake.start_round(context);
+    }
+
+    /// Drops what has expired, and keeps the records that the decided table admits once that is held.
+    pub fn follow_log(&mut self, context: &Context<'_>) {
+        if self
+            .get_draft()
+            .is_some_and(|draft| find_expired_cycle(context.environment, draft.close_time).is_some())
+        {
+            self.attempt.aggregator.handle_event(Event::Abandoned);
+            self.attempt.full_poll.take_if(|poll| poll.is_closed);
+            (self.attempt.triggers, self.attempt.is_checked) = (Triggers::default(), false);
+        }
+        self.intake.drop_expired_records(context);
+        if context.base.is_some() && !core::mem::replace(&mut self.attempt.is_checked, true) {
+            self.intake.check_pool(context);
+            // These records have already waited for others.
+            for record in Vec::from_iter(self.intake.pool.list_records().cloned()) {
+                self.charge_record(context, &record, self.intake.last_arrival);
+            }
+        }
+    }
+
+    /// Adds the trigger of `record`, which has arrived at `time`.
+    fn charge_record(&mut self, context: &Context<'_>, record: &Record, time: Instant) {
+        let Attempt { triggers, unreachable, .. } = &mut self.attempt;
+        if let Some(entry) = context.find_entry(record.node) {
+            let trigger = self.budgets.charge_record(
+                context,
+                (entry, record),
+                triggers.highest,
+                unreachable.contains(record.node),
+            );
+            triggers.add_trigger(time, trigger);
+        }
+    }
+
+    /// Takes a record, and returns whether its device has missed its outcome.
+    pub fn handle_record(
+        &mut self,
+        context: &Context<'_>,
+        record: &VerifiedRecord,
+        delivery: Delivery,
+        actions: &mut Actions,
+    ) -> bool {
+        let is_polled = self.get_full_poll().is_some_and(|poll| poll.start <= context.environment.now);
+        let admission = self.intake.insert_record(context, record, delivery, is_polled, actions);
+        if admission.is_new {
+            self.charge_record(context, record, context.environment.now);
+        }
+        admission.lacks_outcome
+    }
+
+    /// Takes the records of a shard batch, which another storing member has passed on if `is_relayed`.
+    pub fn handle_shard_batch(
+        &mut self,
+        context: &Context<'_>,
+        chunk: &Arc<AttestedChunk>,
+        is_relayed: bool,
+        actions: &mut Actions,
+    ) {
+        let delivery = Delivery { is_relayed, needs_reply: false, is_for_recipient: false };
+        for index in 0..chunk.batch.records.len() {
+            self.handle_record(context, &VerifiedRecord::Attested(chunk.clone(), index), delivery, actions);
+        }
+        self.intake.limit_shard(context, chunk.batch.header.shard);
+        self.attempt
+            .full_poll
+            .iter_mut()
+            .for_each(|poll| poll.handle_shard_header(context, &chunk.batch.header));
+    }
+
+    /// Starts a full poll that covers the window of `cycle`. Returns whether there is one, which takes a batch that the signers allow.
+    pub fn handle_collect(&mut self, context: &Context<'_>, cycle: Option<u64>) -> bool {
+        self.polled_cycle = self.polled_cycle.max(cycle);
+        let may_start = self.attempt.batch_count < TableStore::MAX_TABLES_PER_LEADER;
+        self.attempt.full_poll = FullPoll::renew(self.attempt.full_poll.take(), context, cycle, may_start);
+        self.attempt.full_poll.is_some()
+    }
+
+    /// Returns whether this member may start the scheduled full poll by itself, and if so whether it stands in because it has kept
+    /// records. Each full poll of an undecided round uses up one of its batches, so only the root asks for the last ones.
+    pub fn find_scheduled_role(&self, context: &Context<'_>) -> Option<bool> {
+        let (position, timing) = (context.environment.get_cycle_position(), context.environment.timing);
+        (!context.latest.used_cycles.contains(position.cycle)
+            && self.attempt.batch_count < TableStore::MAX_TABLES_PER_LEADER / 2
+            && position.elapsed <= position.window + timing.get_round_time())
+        .then(|| !self.intake.pool.is_empty() && self.polled_cycle != Some(position.cycle))
+    }
+
+    /// Asks for a round that runs every stage again.
+    pub fn request_rerun(&mut self, now: Instant) {
+        self.attempt.needs_rerun = true;
+        self.attempt.triggers.add_trigger(now, RoundTrigger::FullPoll);
+    }
+
+    pub fn handle_certificate(&mut self) {
+        self.attempt.aggregator.handle_event(Event::Certified);
+    }
+
+    pub fn handle_failed_shard(&mut self, shard: crate::ZoneId) {
+        self.attempt.full_poll.iter_mut().for_each(|poll| poll.withdraw_shard(shard));
+    }
+
+    /// Closes another batch in place of one that can no longer be signed. If its signers have refused it, they have counted
+    /// tables of an earlier boot that this leader's disk lacks.
+    pub fn handle_failed_draft(&mut self, is_refused: bool) {
+        let Attempt { aggregator, triggers, full_poll, batch_count, .. } = &mut self.attempt;
+        aggregator.handle_event(Event::Abandoned);
+        triggers.add_trigger(Instant(0), triggers.highest);
+        full_poll.iter_mut().for_each(|poll| poll.is_closed = false);
+        if is_refused {
+            (*full_poll, *batch_count) = (None, TableStore::MAX_TABLES_PER_LEADER.max(*batch_count));
+        }
+    }
+
+    /// Keeps new inputs out of the batches while the binding round `is_iterating`.
+    pub fn defer_inputs(&mut self, context: &Context<'_>, is_iterating: bool) {
+        let may_defer = is_iterating && self.attempt.full_poll.is_none() && !self.attempt.needs_rerun;
+        let Some(is_deferring) = self.intake.defer_inputs(context, may_defer) else { return };
+        if is_deferring {
+            self.attempt.triggers = Triggers::default();
+        }
+        // The check of the pool adds the triggers of its records.
+        self.attempt.is_checked = false;
+        self.follow_log(context);
+    }
+
+    /// Leaves the lead to an earlier member that can take it, so that a stand-in yields at once.
+    pub fn follow_leader(&mut self, context: &Context<'_>, actions: &mut Actions) {
+        for (record, delivery) in self.intake.reclaim_records(context) {
+            self.handle_record(context, &record, delivery, actions);
+        }
+        let (Attempt { aggregator, full_poll, triggers, needs_rerun, .. }, leader) =
+            (&mut self.attempt, context.find_other_leader());
+        let Some(leader) = leader else { return full_poll.iter_mut().for_each(|poll| poll.was_first = true) };
+        full_poll.take_if(|poll| poll.was_first);
+        if !context.can_lead() && !matches!(aggregator.get_state(), State::Delivering(_)) {
+            *full_poll = None;
+            aggregator.handle_event(Event::Abandoned);
+        }
+        if full_poll.is_none() && !self.intake.pool.is_empty() {
+            self.intake.yield_records(context, leader, actions);
+            if self.intake.pool.is_empty() && !*needs_rerun {
+                *triggers = Triggers::default();
+            }
+        }
+    }
+
+    fn send_notice(&mut self, trigger: RoundTrigger, actions: &mut Actions) {
+        (self.attempt.announced_trigger, self.attempt.is_awaited) = (trigger, trigger > RoundTrigger::None);
+        actions.push(Action::SendNotice(trigger));
+    }
+
+    /// Takes over the triggers of the certified batches, since the root sees only that of the batch that unites them.
+    fn inherit_triggers(&mut self) {
+        let Attempt { triggers, rivals, .. } = &mut self.attempt;
+        triggers.highest =
+            rivals.iter().map(|batch| batch.header.trigger).fold(triggers.highest, RoundTrigger::max);
+    }
+
+    /// Calls for another batch whenever a certified one arrives and the best lacks something of the others or of the pool.
+    pub fn follow_rivals(&mut self, context: &Context<'_>, actions: &mut Actions) -> Option<()> {
+        let rivals = context.base.map(|_| context.device.list_rivals())?;
+        let previous =
+            core::mem::replace(&mut self.attempt.rivals, rivals.iter().map(|(batch, _)| *batch).collect());
+        let (best, best_table) =
+            rivals.first().filter(|_| previous != self.attempt.rivals && !self.intake.pool.is_empty())?;
+        self.inherit_triggers();
+        let own = self.get_draft().map(|draft| draft.batch);
+        let is_best = own.is_some_and(|own| own.table == best.table);
+        (rivals.len() > 1 || !is_best).then_some(())?;
+        let find_cycle = |batch: &Batch| find_full_poll_cycle(context.get_mesh(), &batch.header);
+        let triggers = &mut self.attempt.triggers;
+        if !has_same_content(
+            context,
+            &build_table(context, &rivals, self.intake.pool.list_records())?,
+            best_table,
+        ) || own.is_some_and(|own| find_cycle(&own) > find_cycle(best))
+        {
+            // These records have already waited for others, and the scheduled round waits for those of a full poll.
+            let has_full_poll = own.is_some_and(|own| own.header.is_full_poll);
+            triggers.add_trigger(
+                Instant(0),
+                if has_full_poll {
+                    RoundTrigger::Straggler
+                } else {
+                    triggers.highest.max(RoundTrigger::Input)
+                },
+            );
+        } else if !is_best && triggers.pending.is_none() && self.attempt.is_awaited {
+            // Pending records still get a batch, since the other leader may never offer its own.
+            self.send_notice(RoundTrigger::None, actions);
+        }
+        Some(())
+    }
+
+    /// Returns whether the poll of the devices needs no further answer of `node`.
+    pub fn has_answered(&self, context: &Context<'_>, node: NodeId) -> bool {
+        let first_cycle = self.get_full_poll().map_or(context.get_cycle(), |poll| poll.first_cycle);
+        let record = self.intake.find_present(context, node, first_cycle);
+        record.is_some_and(|record| !(record.is_provisional && polls_provisional(context.get_mesh())))
+    }
+
+    /// Returns the id of the poll of the devices, which changes whenever they have to be asked anew. A table that arrives
+    /// after the poll may refuse records, and a shard may have to be polled directly.
+    pub fn compute_poll_id(&self) -> Digest {
+        let key =
+            self.get_full_poll().map(|poll| (poll.first_cycle, self.attempt.is_checked, poll.count_shards()));
+        Digest::compute("poll", &(self.attempt.round, key))
+    }
+
+    /// Returns the devices that the full poll lacks. Without one, those are the devices that the latest round has lacked, so that
+    /// a device whose record an outage has dropped sends it again as soon as that ends.
+    pub fn list_polled_devices(&self, context: &Context<'_>) -> Vec<NodeId> {
+        let heard = list_heard_elsewhere(context, self.get_full_poll().and_then(|poll| poll.cycle));
+        let is_lacking = |node: NodeId| match self.get_full_poll() {
+            Some(poll) => !poll.is_delegated(context, node) && !self.has_answered(context, node),
+            None => {
+                self.intake.find_present(context, node, context.get_cycle()).is_none()
+                    && (context.is_listed(node, |membership| &membership.missing)
+                        || context.latest.is_timed_out(node)
+                        || (context.has_replicas()
+                            && context.is_listed(node, |membership| &membership.absent)))
+            }
+        };
+        context
+            .get_nodes()
+            .iter()
+            .copied()
+            .filter(|node| is_lacking(*node) && !heard.contains(node))
+            .collect()
+    }
+
+    /// Returns the devices that are present in `table`, although neither this full poll nor a current one of `rivals` has heard
+    /// them. Without replicas, the time of a device's answer serves that purpose.
+    fn list_unheard(&self, context: &Context<'_>, table: &Table, rivals: &[(Batch, Arc<Table>)]) -> NodeSet {
+        let first_cycle = self.get_full_poll().map_or(context.get_cycle(), |poll| poll.first_cycle);
+        let is_unheard = |node: &NodeId| {
+            let is_present = |table: &Table| {
+                table.get_entry(context.get_mesh(), *node).record_round == context.get_round()
+            };
+            let record = self.intake.find_present(context, *node, first_cycle);
+            context.has_replicas()
+                && is_present(table)
+                && !record.is_some_and(|record| FullPoll::confirms_presence(context, record))
+                && !rivals.iter().any(|(batch, table)| {
+                    is_current_full_poll(context.environment, &batch.header, None) && is_present(table)
+                })
+        };
+        context.get_nodes().iter().copied().filter(is_unheard).collect()
+    }
+
+    /// Closes a batch of the pool. At the limit, the batch only repeats the best stored table, so that its trigger starts a
+    /// round, whose decision resets the limit.
+    fn close_batch(&mut self, context: &Context<'_>, actions: &mut Actions) -> Option<()> {
+        let (environment, mesh, rivals) =
+            (context.environment, context.get_mesh(), context.device.list_rivals());
+        self.intake.send_chunks(context, true, actions);
+        // The clock may have been set back since the full poll began.
+        let open = self.attempt.full_poll.as_mut().filter(|poll| !poll.is_closed);
+        let ends_gather = open
+            .map(|poll| poll.cycle = poll.cycle.min(find_ended_cycle(mesh, environment.get_mesh_time())))
+            .is_some();
+        let is_repeated =
+            !ends_gather && self.attempt.batch_count >= get_batch_limit(self.get_full_poll().is_some());
+        let merged = &rivals[..if is_repeated { rivals.len().min(1) } else { rivals.len() }];
+        let table = build_table(context, merged, self.intake.pool.list_records().filter(|_| !is_repeated))?;
+        let is_inherited = |(batch, _): &(Batch, _)| {
+            (is_repeated || batch.header.leader != environment.node)
+                && is_current_full_poll(environment, &batch.header, None)
+        };
+        let is_full_poll = merged.iter().any(is_inherited)
+            || (!is_repeated && self.get_full_poll().is_some_and(|poll| poll.is_current(environment)));
+        let unheard = if is_full_poll && !is_repeated {
+            self.list_unheard(context, &table, &rivals)
+        } else {
+            NodeSet::default()
+        };
+        let table = table.revert_presence(mesh, context.region, context.base?, &unheard);
+        self.inherit_triggers();
+        let attempt = &mut self.attempt;
+        let header = BatchHeader {
+            leader: environment.node,
+            closed_ms: environment.get_mesh_time().as_millis() as u64,
+            depth: rivals.iter().map(|(batch, _)| batch.header.depth.saturating_add(1)).max().unwrap_or(0),
+            is_full_poll,
+            trigger: attempt.triggers.highest,
+        };
+        let batch = Batch { round: attempt.round, region: context.region, table: table.get_digest(), header };
+        let (chunks, selection) =
+            if is_repeated { Default::default() } else { self.intake.pool.select_chunks() };
+        let merged = merged.iter().map(|(batch, _)| batch.table).collect();
+        let draft =
+            Draft { batch, merged, chunks, selection, unheard, is_repeated, close_time: environment.now };
+        attempt.aggregator.handle_event(Event::Closed { draft, ends_gather });
+        attempt.tables.insert(batch.table);
+        (attempt.triggers.pending, attempt.batch_count) =
+            (None, attempt.batch_count + usize::from(!is_repeated));
+        (attempt.announced_trigger, attempt.is_awaited) =
+            (RoundTrigger::None, header.trigger > RoundTrigger::None);
+        if let Some(poll) = attempt.full_poll.as_mut().filter(|_| ends_gather) {
+            poll.is_closed = true;
+            attempt.unreachable = context
+                .get_nodes()
+                .iter()
+                .copied()
+                .filter(|node| !context.device.is_reachable(*node))
+                .collect();
+        }
+        actions.push(Action::StartDraft(table));
+        Some(())
+    }
+
+    /// Returns when the pending records close a batch, and tells the root of that batch. A waiting client's batch would delay the
+    /// phases of the latest round, or the round of a full poll, which a proposer may ask for and never propose.
+    fn poll_trigger(
+        &mut self,
+        context: &Context<'_>,
+        progress: Progress,
+        actions: &mut Actions,
+    ) -> Option<Instant> {
+        let (trigger, poll) = (self.attempt.triggers.pending?.trigger, self.get_full_poll());
+        let timeout = poll.map(|poll| poll.end + context.environment.timing.get_round_timeout());
+        let is_held_back = trigger == RoundTrigger::Client
+            && (progress.is_computing
+                || timeout.is_some_and(|time| !actions.poll_deadline(Timer::FullPollProposalTimeout, time)));
+        let counts = [self.attempt.batch_count, get_batch_limit(poll.is_some())];
+        let time = self
+            .attempt
+            .triggers
+            .find_close_time(context, counts, self.get_draft().is_some())
+            .filter(|_| !is_held_back)?;
+        if self.attempt.announced_trigger < trigger && trigger < RoundTrigger::Client {
+            self.send_notice(trigger, actions);
+        }
+        Some(time).filter(|_| !progress.is_proposed)
+    }
+
+    /// Notes the shards that have answered the full poll.
+    pub fn update_shards(&mut self, context: &Context<'_>) {
+        self.attempt.full_poll.iter_mut().for_each(|poll| poll.update_shards(context, &self.intake));
+    }
+
+    /// Closes the batch that is due, or else keeps the signers up to date.
+    pub fn advance_batch(&mut self, context: &Context<'_>, progress: Progress, actions: &mut Actions) {
+        let open = self.get_full_poll().filter(|poll| !poll.is_closed);
+        let gather = open.map(|poll| poll.build_gather(context, &self.intake, progress.is_poll_repeated));
+        let trigger_time =
+            if gather.is_some() { None } else { self.poll_trigger(context, progress, actions) };
+        self.attempt.aggregator.handle_event(gather.map_or(Event::Cancelled, Event::Opened));
+        match self.attempt.aggregator.get_action(context.environment.now, trigger_time, |_| true) {
+            aggregator::Action::Close(_) if self.attempt.is_checked => _ = self.close_batch(context, actions),
+            aggregator::Action::Wait(cause, time) => actions.push(Action::ArmTimer(cause.get_timer(), time)),
+            _ => {}
+        }
+        let Attempt { aggregator, full_poll, triggers, is_checked, is_awaited, .. } = &self.attempt;
+        let is_batch_near = full_poll.is_some()
+            || triggers.highest > RoundTrigger::Input
+            || context.environment.get_due_cycle().is_none();
+        // Further chunks could displace those of the draft at its signers.
+        if is_batch_near && !matches!(aggregator.get_state(), State::Certifying(_)) {
+            self.intake.send_chunks(context, false, actions);
+        }
+        if *is_checked && *is_awaited && triggers.pending.is_none() && aggregator.get_draft().is_none() {
+            self.send_notice(RoundTrigger::None, actions);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,220 @@
+//! Has a leader's batch certified, and brings it to the site that summarizes it.
+//!
+//! In a region of several shards, the first signers of that site are the first leader's **followers**. They get each operand as
+//! it arrives and build the table too, so no delta is on the round's path.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::collector::{Collector, Draft};
+use crate::aggregator::State;
+use crate::crypto::Digest;
+use crate::log::batches::build_item;
+use crate::log::pool::RecordPool;
+use crate::manifest::Sites;
+use crate::pipeline::has_quorum;
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
+use crate::runtime::Runtime;
+use crate::table::Table;
+use crate::timer::Timer;
+use crate::transport::Audience;
+use crate::wire::{Item, RequestBody, Statement, Threshold};
+use crate::{Instant, NodeId, ZoneId};
+
+/// A longer delta goes only to the members that fetch it. The others fetch the decided one after the round.
+const MAX_PUSHED_DELTA_BYTES: usize = 200;
+
+pub(super) struct DraftSender {
+    region: ZoneId,
+    /// The signers and followers that have been sent the chunks of the pool.
+    informed: Vec<NodeId>,
+    /// The followers that have been asked to build the draft's table.
+    followers: Vec<NodeId>,
+    /// The draft with its certificate and its delta.
+    pub certified: Option<Item>,
+    /// The member that has this round's latest offer.
+    summarizer: Option<NodeId>,
+    /// The earliest time of the next report that the sites cannot store the draft.
+    next_report: Instant,
+}
+
+/// Returns the members that may summarize a batch of `leader`, in the order in which they are asked.
+fn list_summarizers(sites: &Sites, leader: NodeId) -> Vec<NodeId> {
+    let is_eligible =
+        |member: &NodeId| sites.find_index(leader).is_some_and(|index| sites.may_summarize(*member, index));
+    sites.list_computing_members().into_iter().filter(is_eligible).collect()
+}
+
+impl DraftSender {
+    pub fn new(region: ZoneId) -> Self {
+        let (informed, followers, certified, summarizer, next_report) = Default::default();
+        Self { region, informed, followers, certified, summarizer, next_report }
+    }
+
+    pub fn start_round(&mut self) {
+        *self = Self { informed: core::mem::take(&mut self.informed), ..Self::new(self.region) };
+    }
+
+    fn find_threshold(&self, runtime: &Runtime) -> Option<Threshold> {
+        let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
+        let sites = configuration.get_sites(mesh, self.region);
+        Some(Threshold::for_batch(mesh, sites, sites.find_site(runtime.environment.node)?))
+    }
+
+    fn list_followers(&self, runtime: &Runtime) -> Vec<NodeId> {
+        let (mesh, node, configuration) =
+            (&runtime.environment.mesh, runtime.environment.node, runtime.get_configuration());
+        let sites = configuration.get_sites(mesh, self.region);
+        let find_leader =
+            |members: Vec<NodeId>| members.into_iter().find(|member| runtime.can_lead(sites, *member));
+        if mesh.get_region_shards(self.region).len() == 1
+            || sites.0.len() == 1
+            || find_leader(sites.list_members()) != Some(node)
+        {
+            return Vec::new();
+        }
+        let summarizer = find_leader(list_summarizers(sites, node))
+            .and_then(|leader| Some((leader, sites.find_site(leader)?)));
+        summarizer.map_or_else(Vec::new, |(leader, site)| {
+            runtime.list_first_signers(&Threshold::for_region_value(mesh, site), leader)
+        })
+    }
+
+    /// Sends an operand of the next batch to the signers and the followers, in one multicast.
+    pub fn send_operand(&self, runtime: &mut Runtime, item: &Item) {
+        self.find_threshold(runtime)
+            .into_iter()
+            .for_each(|threshold| runtime.send_to_signers(&threshold, item));
+        runtime.send_item(Audience::Committee, &self.list_followers(runtime), item);
+    }
+
+    /// Sends the chunks of `pool` to the members that have become signers or followers, before a batch waits for them.
+    pub fn inform_signers(&mut self, runtime: &mut Runtime, pool: &RecordPool) {
+        let (mut recipients, node) = (self.list_followers(runtime), runtime.environment.node);
+        if let Some(threshold) = self.find_threshold(runtime).filter(|_| !recipients.is_empty()) {
+            recipients.extend(runtime.list_first_signers(&threshold, node));
+        }
+        let informed = core::mem::replace(&mut self.informed, recipients.clone());
+        recipients.retain(|member| !informed.contains(member) && *member != node);
+        for chunk in pool.list_chunks().filter(|_| !recipients.is_empty()) {
+            let table = runtime.find_decided_table(self.region).map(|table| &**table);
+            let item = chunk.build_reply(&runtime.environment.mesh, Some(runtime.get_next_round()), table);
+            runtime.send_item(Audience::Committee, &recipients, &item);
+        }
+    }
+
+    /// Stores the `table` of a new draft, and has the followers build it.
+    pub fn start_draft(&mut self, runtime: &mut Runtime, draft: &Draft, table: &Table) {
+        let (batch, tables) = (draft.batch, &mut runtime.store.modify_state().member.tables);
+        tables.insert_table(Arc::new(table.clone()), self.region, batch.round, Some(batch.header.leader));
+        (self.followers, self.certified) = (self.list_followers(runtime), None);
+        if !self.followers.is_empty() {
+            let request =
+                runtime.sign_request(batch.get_digest(&runtime.environment.mesh), draft.build_request());
+            runtime.send_item(Audience::Committee, &self.followers, &request);
+        }
+    }
+
+    /// Tells the first proposer, once in a phase timeout, while too few sites work to store a batch. No
+    /// summary then reaches the root, and only a round can replace the members.
+    fn report_failed_sites(&mut self, runtime: &mut Runtime, sites: &Sites) {
+        let Runtime { environment, transport, .. } = &*runtime;
+        // Until this round's first offer, the call is that of the previous round.
+        let is_refused = self.summarizer.is_some() && runtime.has_tried_all(Topic::Offer(self.region));
+        let is_unreachable = |node: &NodeId| !transport.is_reachable(environment, *node);
+        let is_suspect = |member| {
+            is_unreachable(&member)
+                || (is_refused && sites.find_index(member) != sites.find_index(environment.node))
+        };
+        // A side that cannot settle leaves the repair to its scheduled round.
+        if !environment.mesh.can_replace_members()
+            || !runtime.can_reach_council()
+            || sites.can_store_table(&environment.mesh, &is_suspect)
+            || !has_quorum(&environment.mesh, environment.mesh.get_nodes().filter(is_unreachable).count())
+        {
+            return;
+        }
+        let nodes = sites.list_members().into_iter().filter(|member| is_suspect(*member)).collect();
+        if runtime.environment.poll_deadline(Timer::SuspectReport, self.next_report) {
+            self.next_report = runtime.environment.now + runtime.environment.timing.get_phase_timeout();
+            runtime.environment.poll_deadline(Timer::SuspectReport, self.next_report);
+            let request = runtime.sign_request(
+                Digest::default(),
+                RequestBody::Suspects { round: runtime.get_next_round(), nodes },
+            );
+            runtime.send_item(Audience::Any, &runtime.partition_proposers().concat(), &request);
+        }
+    }
+
+    /// Returns how the certified batch in `item` reaches the members. Those that have built its table need no delta.
+    fn build_batch_request(
+        &self,
+        runtime: &Runtime,
+        (sites, threshold): (&Sites, &Threshold),
+        item: Item,
+    ) -> OutboundRequest {
+        let node = runtime.environment.node;
+        match (item, &sites.0[..]) {
+            (Item::Batch(certificate, delta), _)
+                if delta.len() > MAX_PUSHED_DELTA_BYTES && !self.followers.is_empty() =>
+            {
+                let builders = [runtime.list_first_signers(threshold, node), self.followers.clone()].concat();
+                OutboundRequest::new(Audience::Committee, builders, Item::Batch(certificate, Vec::new()))
+            }
+            // Only the summary's signers need the certificate of an only site.
+            (item, [site]) => {
+                let signers = runtime
+                    .list_first_signers(&Threshold::for_region_value(&runtime.environment.mesh, site), node);
+                OutboundRequest::new(Audience::Each, signers, item)
+            }
+            (item, _) => OutboundRequest::new(Audience::Each, sites.list_members(), item),
+        }
+    }
+
+    /// Has the draft of `collector` certified, sends it to the sites, and asks one to summarize it.
+    pub fn advance_draft(&mut self, runtime: &mut Runtime, collector: &mut Collector) -> Option<()> {
+        let (mesh, node, configuration) =
+            (runtime.environment.mesh.clone(), runtime.environment.node, runtime.get_configuration());
+        let (sites, threshold, region) =
+            (configuration.get_sites(&mesh, self.region), self.find_threshold(runtime)?, self.region);
+        // The member that summarizes a batch learns of its site's failure before the leader.
+        if collector.get_draft().is_some()
+            || (collector.has_rivals() && runtime.find_rank(&threshold.members) == Some(0))
+        {
+            self.report_failed_sites(runtime, sites);
+        }
+        if let State::Certifying(draft) = collector.get_state() {
+            let batch = runtime.poll_certificate(
+                Topic::SignBatch(region),
+                threshold.clone(),
+                &draft.batch,
+                || draft.build_request(),
+            )?;
+            self.certified = Some(build_item(runtime, &batch)?);
+            collector.handle_certificate();
+        }
+        let (batch, timing, previous) =
+            (collector.get_draft()?.batch, runtime.environment.timing, self.summarizer);
+        let (digest, request) = (
+            batch.get_digest(&mesh),
+            self.build_batch_request(runtime, (sites, &threshold), self.certified.clone()?),
+        );
+        // A member that is cut off gets it when it returns, which is far cheaper than the decided table.
+        runtime.rpc.publish_topic(Topic::Batch(region), digest, || request).record_completion();
+        let call = runtime.publish_request(
+            Topic::Offer(region),
+            digest,
+            || RequestBody::Offer { round: batch.round, region },
+            |item| {
+                let mut members = list_summarizers(sites, node);
+                members.sort_by_key(|member| *member != previous.unwrap_or(node));
+                let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
+                let policy =
+                    RetryPolicy { work_time, failover_time, avoids_detours: true, ..RetryPolicy::DEFAULT };
+                OutboundRequest { policy, ..OutboundRequest::new(Audience::Any, members, item) }
+            },
+        );
+        self.summarizer = call.get_target().or(previous);
+        Some(())
+    }
+}

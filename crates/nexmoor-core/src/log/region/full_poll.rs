@@ -1,0 +1,286 @@
+//! A region's full poll: whom it asks, whom it waits for, and for how long.
+//!
+//! The first leader leaves each shard to its collecting site. It polls the other devices itself.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+
+use super::context::Context;
+use super::intake::Intake;
+use super::triggers::has_window_reading;
+use crate::aggregator::Gather;
+use crate::environment::Environment;
+use crate::log::poll_times::{
+    compute_lead, compute_remaining_time, get_grace_limit, get_shard_grace, polls_provisional,
+};
+use crate::log::rank::{find_ended_cycle, is_current_full_poll};
+use crate::time::Duration;
+use crate::wire::{Record, ShardHeader, ShardPoll};
+use crate::{Instant, NodeId, ZoneId};
+
+/// A mesh with more absent devices than this, and than 2%, is degraded.
+const MIN_DEGRADED_COUNT: usize = 10;
+
+/// What a full poll waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    Device(NodeId),
+    Shard(ZoneId),
+}
+
+/// How far the collecting site of a shard has come.
+enum ShardState {
+    Polling,
+    /// It has closed a batch since the poll's earliest end, and waits no longer for these devices.
+    Ending(BTreeSet<NodeId>),
+    /// Every other expected device has been heard, through any of its leaders or directly.
+    Answered,
+}
+
+pub(super) struct FullPoll {
+    /// The devices are polled then, and no batch closes before `end`.
+    pub start: Instant,
+    pub end: Instant,
+    /// The latest cycle whose input window has ended by `end`.
+    pub cycle: Option<u64>,
+    /// The earliest cycle in which a record must have arrived, or its device is polled.
+    pub first_cycle: u64,
+    pub is_closed: bool,
+    /// Whether this member has been the first one that can lead since, so that it stands in only for an outage.
+    pub was_first: bool,
+    /// The shards that are left to their collecting sites, and when half of them had answered.
+    shards: BTreeMap<ZoneId, ShardState>,
+    median_time: Option<Instant>,
+}
+
+/// Returns whether a full poll waits for `node`: it was present in the previous one, has been heard since, or is needed.
+fn is_expected(context: &Context<'_>, intake: &Intake, node: NodeId) -> bool {
+    (context
+        .find_entry(node)
+        .is_some_and(|entry| entry.record_round >= context.latest.full_poll_round && !entry.is_faulty)
+        || intake.pool.find_record(node).is_some()
+        || !context.has_replicas()
+        || context.is_listed(node, |membership| &membership.missing))
+        && !context.latest.operator_values.suspended.contains(node)
+}
+
+/// Returns the devices that the other leaders' full polls have heard since the latest window, and since that of `cycle`.
+pub(super) fn list_heard_elsewhere(context: &Context<'_>, cycle: Option<u64>) -> BTreeSet<NodeId> {
+    let (environment, rivals) = (context.environment, context.device.list_rivals());
+    let others = rivals.iter().filter(|(batch, _)| {
+        batch.header.leader != environment.node && is_current_full_poll(environment, &batch.header, cycle)
+    });
+    let entries = others.flat_map(|(_, table)| context.get_nodes().iter().zip(table.get_entries()));
+    entries.filter(|(_, entry)| entry.record_round == context.get_round()).map(|(node, _)| *node).collect()
+}
+
+impl FullPoll {
+    /// Returns the poll that follows a request for one, which ends once the inputs from the last moment of the window of `cycle`
+    /// have arrived. That is `current` if it suffices, and else a new one if `may_start`.
+    pub fn renew(
+        current: Option<Self>,
+        context: &Context<'_>,
+        cycle: Option<u64>,
+        may_start: bool,
+    ) -> Option<Self> {
+        let (environment, mesh, now) = (context.environment, context.get_mesh(), context.environment.now);
+        // A stand-in polls the devices itself, since the collecting sites deliver to the first member.
+        let is_first = context.find_other_leader().is_none();
+        let shards = mesh
+            .get_region_shards(context.region)
+            .iter()
+            .filter(|shard| is_first && **shard != context.region);
+        let shards = BTreeMap::from_iter(shards.map(|shard| (*shard, ShardState::Polling)));
+        let margin = if shards.is_empty() { environment.timing.get_timeout(0) / 2 } else { Duration::ZERO };
+        let remaining = compute_remaining_time(environment, cycle, margin);
+        // The root may have passed over an earlier member only because of an outage, so a later one first waits for its batch.
+        let delay = if is_first { Duration::ZERO } else { context.transit_time };
+        let start =
+            now + remaining.saturating_sub(compute_lead(environment, context.transit_time)).max(delay);
+        let (end, ended_cycle) = (
+            now + remaining.max(delay),
+            find_ended_cycle(mesh, environment.get_mesh_time() + remaining.max(delay)),
+        );
+        // A full poll that closed before this window ended has missed some of its inputs.
+        let is_outdated = |current: &Self| {
+            (!remaining.is_zero() && end > current.end + context.transit_time)
+                || !current.is_current(environment)
+                || (current.is_closed && current.cycle < cycle.min(ended_cycle))
+        };
+        let open = match current {
+            Some(current) if !is_outdated(&current) => return Some(current),
+            replaced => replaced.filter(|replaced| !replaced.is_closed),
+        };
+        may_start.then(|| Self {
+            // An overdue full poll keeps its start, or a period shorter than the poll's timeouts would restart it for ever.
+            start: open.as_ref().filter(|open| open.end <= now).map_or(start, |open| open.start),
+            end,
+            cycle: ended_cycle,
+            // Under a period that is shorter than a full poll, none would end if each started without records.
+            first_cycle: open
+                .filter(|_| !polls_provisional(mesh))
+                .map_or(context.get_cycle(), |open| open.first_cycle),
+            is_closed: false,
+            was_first: false,
+            shards,
+            median_time: None,
+        })
+    }
+
+    /// Returns whether it covers the latest window. Under a period that is shorter than a full poll, an open one has to do.
+    pub fn is_current(&self, environment: &Environment) -> bool {
+        self.cycle >= find_ended_cycle(&environment.mesh, environment.get_mesh_time())
+            || (!self.is_closed && !polls_provisional(&environment.mesh))
+    }
+
+    /// Returns whether the pool has a record of `node` after which that device is polled no more.
+    pub fn has_final_record(&self, context: &Context<'_>, intake: &Intake, node: NodeId) -> bool {
+        let record = intake.find_present(context, node, self.first_cycle);
+        record.is_some_and(|record| !(record.is_provisional && polls_provisional(context.get_mesh())))
+    }
+
+    /// Returns whether the batch lists the device of `record` as present. After the window, a provisional record without a
+    /// reading of that window may have a lost successor. It suffices only for a reachable device that took no reading in the
+    /// previous cycle either and has not started since the latest round, since congestion would otherwise make idle devices absent.
+    pub fn confirms_presence(context: &Context<'_>, record: &Record) -> bool {
+        let (environment, policy) = (context.environment, context.get_mesh().get_policy());
+        let previous_start_s = policy.get_cycle_start(context.get_cycle().saturating_sub(1)).as_secs();
+        !(record.is_provisional
+            && polls_provisional(context.get_mesh())
+            && environment.get_due_cycle().is_some()
+            && !has_window_reading(environment, record)
+            && (record.input.as_ref().is_some_and(|input| input.reading.submitted_s >= previous_start_s)
+                || context
+                    .find_entry(record.node)
+                    .is_some_and(|entry| entry.record_version.boot != record.record_version.boot)
+                || !context.device.is_reachable(record.node)))
+    }
+
+    pub fn is_delegated(&self, context: &Context<'_>, node: NodeId) -> bool {
+        self.shards.contains_key(&context.get_mesh().get_node_shard(node))
+    }
+
+    pub fn count_shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    pub fn list_awaited_shards(&self) -> impl Iterator<Item = ZoneId> {
+        self.shards
+            .iter()
+            .filter(|(_, state)| !matches!(state, ShardState::Answered))
+            .map(|(shard, _)| *shard)
+    }
+
+    /// Polls the devices of `shard` directly, since its site cannot sign or stays silent.
+    pub fn withdraw_shard(&mut self, shard: ZoneId) {
+        self.shards.remove(&shard);
+    }
+
+    pub fn build_shard_poll(&self, context: &Context<'_>, intake: &Intake, shard: ZoneId) -> ShardPoll {
+        let nodes = context.get_mesh().get_zone_nodes(shard).iter().copied();
+        let held = nodes.clone().filter(|node| self.has_final_record(context, intake, *node)).collect();
+        let optional = nodes.filter(|node| !is_expected(context, intake, *node)).collect();
+        ShardPoll { round: context.get_round(), shard, cycle: self.cycle, held, optional }
+    }
+
+    pub fn handle_shard_header(&mut self, context: &Context<'_>, header: &ShardHeader) {
+        let Some((state, waived)) = self.shards.get_mut(&header.shard).zip(header.waived.as_ref()) else {
+            return;
+        };
+        let waived = context
+            .get_mesh()
+            .get_zone_nodes(header.shard)
+            .iter()
+            .copied()
+            .filter(|node| waived.contains(*node));
+        match state {
+            ShardState::Polling => *state = ShardState::Ending(waived.collect()),
+            ShardState::Ending(earlier) => earlier.extend(waived),
+            ShardState::Answered => {}
+        }
+    }
+
+    /// Notes the shards that have answered.
+    pub fn update_shards(&mut self, context: &Context<'_>, intake: &Intake) {
+        for shard in BTreeSet::from_iter(self.list_awaited_shards()) {
+            let ShardState::Ending(waived) = &self.shards[&shard] else { continue };
+            let is_awaited = |node: &NodeId| {
+                !waived.contains(node)
+                    && !self.has_final_record(context, intake, *node)
+                    && is_expected(context, intake, *node)
+            };
+            if !context.get_mesh().get_zone_nodes(shard).iter().any(is_awaited) {
+                self.shards.insert(shard, ShardState::Answered);
+            }
+        }
+        if context.environment.now >= self.end && 2 * self.list_awaited_shards().count() <= self.shards.len()
+        {
+            self.median_time.get_or_insert(context.environment.now);
+        }
+    }
+
+    /// Returns when the late shards are carried. Once half of the shards have answered, the others get as long again, and at
+    /// least the time that a silent device costs them.
+    fn compute_shard_deadline(&self, context: &Context<'_>) -> Instant {
+        match self.median_time {
+            Some(time) => {
+                time + (time - self.end).max(get_shard_grace(context.environment, context.transit_time))
+            }
+            None => self.end + context.environment.timing.get_round_timeout() / 2,
+        }
+    }
+
+    /// Returns how long after its end the poll waits at most, if its lead has given every device its chance.
+    fn compute_grace(&self, context: &Context<'_>, has_provisional: bool) -> Option<Duration> {
+        let (mesh, transit_time, lead) = (context.get_mesh(), context.transit_time, self.end - self.start);
+        let grace =
+            get_grace_limit(mesh).clamp(transit_time, transit_time * if has_provisional { 3 } else { 2 });
+        let (is_timely, deadline) = (lead >= transit_time * 3 / 2, mesh.get_policy().deadline);
+        let absent_count =
+            context.latest.get_header().map_or(0, |header| header.membership.absent.get_count());
+        // Where many devices are absent, the routes are long and leave no time for stragglers.
+        match absent_count > MIN_DEGRADED_COUNT.max(mesh.get_node_count() / 50) {
+            true => (is_timely || (!lead.is_zero() && transit_time < deadline / 5))
+                .then_some(grace.min(deadline / 20)),
+            false => is_timely.then_some(grace),
+        }
+    }
+
+    /// Returns what the poll still waits for. Without a grace, it waits for a silent device until it `is_repeated`, since a second
+    /// round would take far longer.
+    pub fn build_gather(&self, context: &Context<'_>, intake: &Intake, is_repeated: bool) -> Gather<Source> {
+        let mut gather = Gather { awaited: BTreeSet::new(), earliest_end: self.end, deadline: self.end };
+        if context.environment.now < self.end {
+            return gather;
+        }
+        let (heard, transit_time) = (list_heard_elsewhere(context, self.cycle), context.transit_time);
+        let timeout = (self.start + transit_time * 3).max(intake.last_arrival + transit_time);
+        let mut has_provisional = false;
+        for node in context.get_nodes().iter().copied().filter(|node| !self.is_delegated(context, *node)) {
+            let is_provisional = intake
+                .pool
+                .find_record(node)
+                .is_some_and(|record| record.is_provisional && !record.proves_fault(context.get_mesh()));
+            let is_silent = intake.find_present(context, node, self.first_cycle).is_none()
+                && !heard.contains(&node)
+                && is_expected(context, intake, node)
+                && context.device.is_reachable(node);
+            let deadlines = [
+                is_provisional.then(|| timeout.max(self.end + transit_time * 3)),
+                is_silent.then_some(if is_repeated { timeout } else { Instant::NEVER }),
+            ];
+            for deadline in deadlines.into_iter().flatten() {
+                gather.awaited.insert(Source::Device(node));
+                gather.deadline = gather.deadline.max(deadline);
+            }
+            has_provisional |= is_provisional;
+        }
+        if let Some(grace) = self.compute_grace(context, has_provisional) {
+            gather.deadline = gather.deadline.min(self.end + grace);
+        }
+        for shard in self.list_awaited_shards() {
+            gather.awaited.insert(Source::Shard(shard));
+            gather.deadline = gather.deadline.max(self.compute_shard_deadline(context));
+        }
+        gather
+    }
+}

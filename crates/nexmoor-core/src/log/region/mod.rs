@@ -1,0 +1,304 @@
+//! A storing member's part as the leader of its region's next batch: connects the [`Collector`] to the transport.
+
+mod collector;
+mod context;
+mod delivery;
+mod full_poll;
+mod intake;
+mod polling;
+mod triggers;
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use self::collector::{Collector, Progress};
+use self::context::{Action, Actions, Context, Device};
+use self::delivery::DraftSender;
+use self::intake::Delivery;
+use super::batches::Batches;
+use super::chunks::{AttestedChunk, verify_record};
+use super::pool::VerifiedRecord;
+use super::time_checks::{build_batch_clock, is_batch_signable};
+use crate::aggregator::State;
+use crate::crypto::Digest;
+use crate::manifest::Sites;
+use crate::rpc::Topic;
+use crate::runtime::Runtime;
+use crate::table::{BatchClock, Table};
+use crate::time::Duration;
+use crate::transport::{Arrival, Audience};
+use crate::wire::{Batch, Dependency, Item, Notice, Record, RequestBody, Statement};
+use crate::{Instant, NodeId, Round, ZoneId};
+
+/// The [`Device`] of a running agent.
+struct Layers<'a>(&'a Runtime, &'a Batches, &'a Sites);
+
+impl Device for Layers<'_> {
+    fn is_reachable(&self, node: NodeId) -> bool {
+        self.0.transport.is_reachable(&self.0.environment, node)
+    }
+
+    fn can_lead(&self, member: NodeId) -> bool {
+        self.0.can_lead(self.2, member)
+    }
+
+    fn list_rivals(&self) -> Vec<(Batch, Arc<Table>)> {
+        self.1.list_rivals(self.0)
+    }
+
+    fn build_batch_clock(&self, time_s: u64) -> Option<BatchClock> {
+        build_batch_clock(self.0, time_s)
+    }
+}
+
+pub(crate) struct RegionLeader {
+    region: ZoneId,
+    collector: Collector,
+    sender: DraftSender,
+    /// [`Context::transit_time`], with the round and the cycle in which it was measured.
+    transit_time: (Duration, Option<(Round, u64)>),
+    /// When this member first led in this boot.
+    takeover_time: Option<Instant>,
+}
+
+impl RegionLeader {
+    pub fn new(region: ZoneId) -> Self {
+        let (collector, transit_time) = Default::default();
+        Self { region, collector, sender: DraftSender::new(region), transit_time, takeover_time: None }
+    }
+
+    /// Runs one `step` of the collector, and carries out its actions.
+    fn run_collector<T>(
+        &mut self,
+        runtime: &mut Runtime,
+        batches: &Batches,
+        step: impl FnOnce(&mut Collector, &Context<'_>, &mut Actions) -> T,
+    ) -> T {
+        let (configuration, mut actions) =
+            (runtime.get_configuration(), Actions::new(runtime.environment.now));
+        let context = Context {
+            environment: &runtime.environment,
+            region: self.region,
+            latest: runtime.get_latest_proposal(),
+            configuration: &configuration,
+            base: runtime.find_decided_table(self.region).map(|table| &**table),
+            transit_time: self.transit_time.0,
+            device: &Layers(
+                runtime,
+                batches,
+                configuration.get_sites(&runtime.environment.mesh, self.region),
+            ),
+        };
+        let result = step(&mut self.collector, &context, &mut actions);
+        actions.list.into_iter().for_each(|action| self.execute_action(runtime, action));
+        result
+    }
+
+    fn execute_action(&mut self, runtime: &mut Runtime, action: Action) {
+        match action {
+            Action::Forward { leader, record, needs_reply, is_for_recipient } => {
+                let item = match record {
+                    VerifiedRecord::Signed(record) => Item::Record { record, needs_reply, is_for_recipient },
+                    VerifiedRecord::Attested(chunk, _) => {
+                        Item::ShardBatch { batch: chunk.packed.clone(), is_offer: true }
+                    }
+                };
+                runtime.send_item(Audience::Any, &[leader], &item);
+            }
+            Action::SendReceipts(recipients, body) => {
+                let reply = runtime.sign_request(Digest::default(), body);
+                runtime.send_item(Audience::Each, &recipients, &reply);
+            }
+            Action::SendChunk(chunk) => {
+                let item = Item::Records(Some(self.collector.get_round()), chunk);
+                runtime.send_reply(runtime.environment.node, &item);
+                self.sender.send_operand(runtime, &item);
+            }
+            Action::SendNotice(trigger) => {
+                let time_ms = runtime.environment.get_mesh_time().as_millis() as u64;
+                let request = runtime.sign_request(
+                    Digest::default(),
+                    RequestBody::Notice(Notice { region: self.region, time_ms, trigger }),
+                );
+                runtime.send_item(Audience::Any, &runtime.get_configuration().list_proposers(), &request);
+            }
+            Action::StartDraft(table) => self
+                .collector
+                .get_draft()
+                .into_iter()
+                .for_each(|draft| self.sender.start_draft(runtime, draft, &table)),
+            Action::ArmTimer(timer, time) => _ = runtime.environment.poll_deadline(timer, time),
+        }
+    }
+
+    /// Measures the way of the farthest record, once in each round and cycle.
+    fn measure_transit_time(&mut self, Runtime { environment, transport, .. }: &mut Runtime) {
+        let key = Some((self.collector.get_round(), environment.get_cycle_position().cycle));
+        if self.transit_time.1 != key {
+            self.transit_time = (
+                transport.estimate_transit_time(environment, environment.mesh.get_zone_nodes(self.region)),
+                key,
+            );
+        }
+    }
+
+    /// Follows the latest decision and the cycle.
+    pub fn follow_log(&mut self, runtime: &mut Runtime, batches: &Batches) {
+        let round = runtime.get_next_round();
+        let batch_count = (self.collector.get_round() != round).then(|| {
+            self.sender.start_round();
+            runtime.get_member_state().tables.count_tables(self.region, round, runtime.environment.node)
+        });
+        self.run_collector(runtime, batches, |collector, context, _| {
+            collector.intake.follow_cycle(context);
+            batch_count.into_iter().for_each(|count| collector.start_round(context, count));
+            collector.follow_log(context);
+        });
+    }
+
+    /// Returns the verified record of `node` in the pool.
+    pub fn find_record(&self, node: NodeId) -> Option<&Record> {
+        self.collector.intake.pool.find_record(node)
+    }
+
+    /// Takes the signed record in `arrival`. Returns whether its device has missed its outcome.
+    pub fn handle_record(&mut self, runtime: &mut Runtime, batches: &Batches, arrival: &Arrival) -> bool {
+        let &Item::Record { record: ref signed, needs_reply, is_for_recipient } = &arrival.item else {
+            return false;
+        };
+        let (record, is_relayed) = (&signed.content, arrival.source != signed.content.node);
+        if self.find_record(record.node) != Some(record)
+            && !verify_record(&runtime.environment, self.region, signed)
+        {
+            return false;
+        }
+        let rank = self.find_rank(runtime);
+        let (lacks_outcome, has_answered) =
+            self.run_collector(runtime, batches, |collector, context, actions| {
+                let is_for_recipient =
+                    is_for_recipient && (is_relayed || collector.intake.may_stand_in(context, record, rank));
+                let delivery = Delivery { is_relayed, needs_reply, is_for_recipient };
+                let lacks_outcome = collector.handle_record(
+                    context,
+                    &VerifiedRecord::Signed(signed.clone()),
+                    delivery,
+                    actions,
+                );
+                (lacks_outcome, collector.has_answered(context, record.node))
+            });
+        self.end_polls(runtime, has_answered.then_some(record.node));
+        lacks_outcome
+    }
+
+    /// Takes a batch that `source` offers, and passes it on to the signers at once.
+    pub fn handle_shard_batch(
+        &mut self,
+        runtime: &mut Runtime,
+        batches: &Batches,
+        chunk: &Arc<AttestedChunk>,
+        source: NodeId,
+    ) {
+        let answered = self.run_collector(runtime, batches, |collector, context, actions| {
+            collector.handle_shard_batch(context, chunk, source != chunk.batch.header.leader, actions);
+            Vec::from_iter(
+                chunk
+                    .batch
+                    .records
+                    .iter()
+                    .map(|record| record.node)
+                    .filter(|node| collector.has_answered(context, *node)),
+            )
+        });
+        self.end_polls(runtime, answered);
+        self.sender.send_operand(runtime, &Item::ShardBatch { batch: chunk.packed.clone(), is_offer: false });
+    }
+
+    /// Starts a full poll that covers the window of `cycle`, and returns whether there is one.
+    pub fn handle_collect(&mut self, runtime: &mut Runtime, batches: &Batches, cycle: Option<u64>) -> bool {
+        self.measure_transit_time(runtime);
+        self.run_collector(runtime, batches, |collector, context, _| collector.handle_collect(context, cycle))
+    }
+
+    /// Asks for a round that runs every stage again.
+    pub fn request_rerun(&mut self, now: Instant) {
+        self.collector.request_rerun(now);
+    }
+
+    /// Returns a chunk of the draft, or the draft itself once it is certified.
+    pub fn find_item(&self, runtime: &Runtime, dependency: Dependency) -> Option<Item> {
+        let (mesh, draft) = (&runtime.environment.mesh, self.collector.get_draft()?);
+        match dependency {
+            Dependency::Records(id) => {
+                let (_, chunk) = draft.chunks.iter().find(|(other, _)| *other == id)?;
+                let table = runtime.find_decided_table(self.region).map(|table| &**table);
+                Some(chunk.build_reply(mesh, Some(draft.batch.round), table))
+            }
+            Dependency::Batch(digest) if draft.batch.get_digest(mesh) == digest => {
+                self.sender.certified.clone()
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns this member's position among the reachable members of the region's sites.
+    fn find_rank(&self, runtime: &Runtime) -> Option<u32> {
+        runtime.find_rank(
+            &runtime.get_configuration().get_sites(&runtime.environment.mesh, self.region).list_members(),
+        )
+    }
+
+    /// Drops a draft whose time is outdated, that unites an expired batch, or that its signers have refused.
+    fn check_draft(&mut self, runtime: &Runtime, batches: &Batches) {
+        let State::Certifying(draft) = self.collector.get_state() else { return };
+        let is_expired = |table: &Digest| batches.find_batch(&runtime.environment.mesh, *table).is_none();
+        if draft.merged.iter().any(is_expired) || !is_batch_signable(runtime, draft.batch.header.closed_ms) {
+            self.collector.handle_failed_draft(false);
+        } else if !draft.is_repeated && runtime.is_call_refused(Topic::SignBatch(self.region)) {
+            self.collector.handle_failed_draft(true);
+        }
+    }
+
+    /// Does the work that is due. The flags say that the next round has a proposal, that the phases of the latest one run, and
+    /// that the binding one iterates.
+    pub fn advance_batch(
+        &mut self,
+        runtime: &mut Runtime,
+        batches: &Batches,
+        [is_proposed, is_computing, is_iterating]: [bool; 3],
+    ) {
+        let may_defer = is_iterating && !runtime.needs_full_poll();
+        self.check_draft(runtime, batches);
+        let (is_member, is_first, can_lead) =
+            self.run_collector(runtime, batches, |collector, context, actions| {
+                collector.defer_inputs(context, may_defer);
+                collector.follow_leader(context, actions);
+                collector.intake.send_receipts(context, actions);
+                collector.follow_rivals(context, actions);
+                (
+                    context.get_sites().contains(context.environment.node),
+                    context.find_other_leader().is_none(),
+                    context.can_lead(),
+                )
+            });
+        if !is_member {
+            return;
+        }
+        if is_first {
+            self.announce_takeover(runtime);
+        }
+        if can_lead {
+            self.start_scheduled_poll(runtime, batches);
+        }
+        if self.collector.has_pending_records() {
+            self.measure_transit_time(runtime);
+        }
+        self.poll_shards(runtime, batches);
+        let is_poll_repeated = self.poll_devices(runtime, batches);
+        self.sender.inform_signers(runtime, &self.collector.intake.pool);
+        let progress = Progress { is_proposed, is_computing, is_poll_repeated };
+        self.run_collector(runtime, batches, |collector, context, actions| {
+            collector.advance_batch(context, progress, actions)
+        });
+        self.sender.advance_draft(runtime, &mut self.collector);
+    }
+}

@@ -1,0 +1,169 @@
+//! Sends the requests by which a region's leader gets records: polls of shards and devices, probes, and its takeover.
+
+use alloc::vec::Vec;
+
+use super::RegionLeader;
+use crate::crypto::Digest;
+use crate::log::batches::Batches;
+use crate::log::poll_times::get_shard_grace;
+use crate::rpc::{OutboundRequest, ProbeTarget, RetryPolicy, Topic};
+use crate::runtime::Runtime;
+use crate::timer::Timer;
+use crate::transport::Audience;
+use crate::wire::{RequestBody, Threshold};
+use crate::{Instant, NodeId, Round};
+
+/// A full poll that started late ends after this many unanswered polls.
+const POLL_TIMEOUT_COUNT: u32 = 2;
+
+impl RegionLeader {
+    /// Asks the devices to repeat the records that an earlier boot of this leader may have confirmed. Their receipts last
+    /// for a round's timeout. The devices that report by themselves at once, as after a power failure, are left out.
+    pub(super) fn announce_takeover(&mut self, runtime: &mut Runtime) {
+        let (mesh, now, timing) =
+            (runtime.environment.mesh.clone(), runtime.environment.now, runtime.environment.timing);
+        let is_first_round = runtime.get_device_state().ancestry.confirmed_round == Round(0)
+            && runtime.get_next_round() <= mesh.get_base_round().get_next();
+        let time = *self.takeover_time.get_or_insert(if is_first_round { Instant::NEVER } else { now });
+        if time != Instant::NEVER
+            && now < time + timing.get_round_timeout()
+            && runtime.environment.poll_deadline(Timer::TakeoverAnnouncement, time + timing.get_timeout(0))
+        {
+            let unheard = mesh
+                .get_zone_nodes(self.region)
+                .iter()
+                .copied()
+                .filter(|node| !self.collector.intake.has_arrived(*node));
+            runtime.publish_request(
+                Topic::Takeover(self.region),
+                Digest::default(),
+                || RequestBody::Takeover,
+                |item| OutboundRequest {
+                    policy: RetryPolicy::ONCE,
+                    ..OutboundRequest::new(Audience::Each, unheard.collect(), item)
+                },
+            );
+        }
+    }
+
+    /// Starts the scheduled full poll at the first reachable member, so that it does not depend on the path from the
+    /// root. The others of the first site probe for that member, and one that has kept records stands in.
+    pub(super) fn start_scheduled_poll(&mut self, runtime: &mut Runtime, batches: &Batches) -> Option<()> {
+        let is_standing_in = self.run_collector(runtime, batches, |collector, context, _| {
+            collector.find_scheduled_role(context)
+        })?;
+        runtime.environment.poll_scheduled_lead().then_some(())?;
+        let (position, node, configuration) =
+            (runtime.environment.get_cycle_position(), runtime.environment.node, runtime.get_configuration());
+        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+        let is_expected = position.is_in_window && sites.find_index(node) == Some(0);
+        if is_standing_in || (is_expected && self.find_rank(runtime) == Some(0)) {
+            self.handle_collect(runtime, batches, Some(position.cycle));
+        } else if is_expected {
+            let earlier = sites.list_members().into_iter().take_while(|member| *member != node);
+            runtime.publish_probe(
+                ProbeTarget::EarlierMembers(self.region),
+                position.cycle,
+                Audience::Any,
+                || earlier.collect(),
+            );
+        }
+        Some(())
+    }
+
+    /// Asks the collecting sites that have not answered the full poll. The successor of a collecting leader gets a new request,
+    /// which lists the records that have arrived meanwhile.
+    pub(super) fn poll_shards(&mut self, runtime: &mut Runtime, batches: &Batches) -> Option<()> {
+        self.collector.get_full_poll()?;
+        self.run_collector(runtime, batches, |collector, context, _| collector.update_shards(context));
+        let (mesh, configuration, poll) = (
+            runtime.environment.mesh.clone(),
+            runtime.get_configuration(),
+            self.collector.get_delegating_poll()?,
+        );
+        let (environment, key) =
+            (&runtime.environment, (runtime.environment.node, self.collector.get_round(), poll.end.0));
+        let work_time = (poll.end - environment.now) + get_shard_grace(environment, self.transit_time.0);
+        for shard in Vec::from_iter(poll.list_awaited_shards()) {
+            let (site, topic) = (configuration.get_collecting_site(&mesh, shard), Topic::Collect(shard));
+            let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
+            let id = Digest::compute("shard poll", &(key, shard, reachable.first()));
+            let is_new = runtime.rpc.get_call(topic).is_none_or(|call| call.get_id() != id);
+            let request = self.run_collector(runtime, batches, |collector, context, _| {
+                Some(collector.get_full_poll().filter(|_| is_new)?.build_shard_poll(
+                    context,
+                    &collector.intake,
+                    shard,
+                ))
+            });
+            runtime.publish_request(
+                topic,
+                id,
+                || request.map_or(RequestBody::Probe, RequestBody::PollShard),
+                |item| OutboundRequest {
+                    policy: RetryPolicy { work_time, ..RetryPolicy::DEFAULT },
+                    ..OutboundRequest::new(Audience::Any, site.members.clone(), item)
+                },
+            );
+            if !Threshold::for_region_value(&mesh, site).is_met(&mesh, &reachable)
+                || runtime.has_tried_all(topic)
+            {
+                self.collector.handle_failed_shard(shard);
+            }
+        }
+        Some(())
+    }
+
+    /// Polls the devices that the full poll lacks, or at the first member those that the latest round has lacked. Until then it
+    /// tests the routes to the other sites. Returns whether the poll is finished or has been repeated.
+    pub(super) fn poll_devices(&mut self, runtime: &mut Runtime, batches: &Batches) -> bool {
+        let (round, topic, id) =
+            (self.collector.get_round(), Topic::Poll(self.region), self.collector.compute_poll_id());
+        let (start, latest) =
+            (self.collector.get_full_poll().map(|poll| poll.start), runtime.get_latest_proposal().clone());
+        if start.is_some_and(|start| !runtime.environment.poll_deadline(Timer::FullPollStart, start)) {
+            let configuration = runtime.get_configuration();
+            let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+            let list_leaders =
+                || sites.list_computing_members().into_iter().take(sites.0.len() - 1).collect();
+            runtime.publish_probe(
+                ProbeTarget::Routes(Some(self.region)),
+                round.0,
+                Audience::Each,
+                list_leaders,
+            );
+            return false;
+        }
+        let has_missing = match latest.get_header() {
+            _ if start.is_some() => true,
+            Some(header) if self.find_rank(runtime) == Some(0) => !header.membership.missing.is_empty(),
+            _ => return false,
+        };
+        let policy = RetryPolicy {
+            quiet_time: self.transit_time.0 / 2,
+            // The rest of the absent devices are polled when a link to them is reported to work again.
+            max_repetition_count: if has_missing { u32::MAX } else { 1 },
+            ..RetryPolicy::DEFAULT
+        };
+        let nodes = match runtime.rpc.get_call(topic).is_none_or(|call| call.get_id() != id) {
+            true => self.run_collector(runtime, batches, |collector, context, _| {
+                collector.list_polled_devices(context)
+            }),
+            false => Vec::new(),
+        };
+        let complete = |item| OutboundRequest { policy, ..OutboundRequest::new(Audience::Each, nodes, item) };
+        let call = runtime.publish_request(topic, id, || RequestBody::Poll { round }, complete);
+        // While records arrive, the others may be in a queue.
+        if start.is_some() {
+            call.record_progress(self.collector.intake.last_arrival);
+        }
+        call.is_finished() || call.get_timeout_count() >= POLL_TIMEOUT_COUNT
+    }
+
+    /// Stops polling the `answered` devices.
+    pub(super) fn end_polls(&self, runtime: &mut Runtime, answered: impl IntoIterator<Item = NodeId>) {
+        if let Some(call) = runtime.rpc.get_call(Topic::Poll(self.region)) {
+            answered.into_iter().for_each(|node| call.remove_recipient(node));
+        }
+    }
+}
