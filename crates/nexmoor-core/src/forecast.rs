@@ -197,7 +197,7 @@ impl Forecaster {
         let recipients = Vec::from_iter(signers.chain([environment.node]));
         let request =
             runtime.sign_request(Digest::default(), RequestBody::Guess { cycle: self.exchange.cycle, guess });
-        runtime.send_item(Audience::Committee, &recipients, &request);
+        runtime.send_item(Audience::Each, &recipients, &request);
         Some(())
     }
 
@@ -213,8 +213,8 @@ impl Forecaster {
         self.find_exchange(runtime)?;
         let (position, environment) = (runtime.environment.get_cycle_position(), &mut runtime.environment);
         // The guess has to overtake the last records. A later forecast is more precise.
-        let lead = environment.timing.get_crossing_time().min(position.window / 4);
-        let [is_shard_due, is_region_due] = [lead, lead / 4].map(|lead| {
+        let lead = (environment.timing.get_crossing_time() * 2).min(position.window * 2 / 5);
+        let [is_shard_due, is_region_due] = [lead, lead / 2].map(|lead| {
             environment.poll_deadline(
                 Timer::Forecast,
                 environment.now + position.window.saturating_sub(position.elapsed + lead),

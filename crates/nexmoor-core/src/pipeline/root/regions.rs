@@ -101,7 +101,8 @@ pub(super) fn request_full_poll(runtime: &mut Runtime, region: ZoneId, plan: &Pl
         || RequestBody::Collect { round, region, cycle },
         |item| OutboundRequest {
             policy: RetryPolicy {
-                work_time: lead,
+                // A repetition at the end of the window would share the radio with the records and the summaries.
+                work_time: if lead.is_zero() { lead } else { lead + timing.get_round_time() / 2 },
                 failover_time: lead + timing.get_round_timeout(),
                 ..RetryPolicy::DEFAULT
             },
