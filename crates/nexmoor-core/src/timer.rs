@@ -123,6 +123,8 @@ pub enum Timer {
     StartPollTimeout,
     /// The input window of the cycle that a proposal binds ends.
     BindingVote,
+    /// A relay stops waiting for the votes behind it.
+    VoteMerge,
     /// Another proposer may replace the current view.
     ViewTimeout,
     /// This proposer's turn to shorten the chain of councils begins.

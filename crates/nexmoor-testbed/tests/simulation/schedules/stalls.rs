@@ -1,9 +1,10 @@
 //! No round is decided for many cycles, in each of which a device submits another input.
 
-use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::{NodeId, Timer};
+use nexmoor_plan::{KeySource, build_plan};
 use nexmoor_testbed::fault::FaultKind;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{SETTLE_S, create_scenario, drop_items, get_total, inject_fault, start_settled_mesh};
 
@@ -93,17 +94,26 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
     let policy = &mut scenario.deployment.workflow.policy;
     // As in a large mesh, three rounds do not fit into the deadline.
     (policy.region_size, policy.period, policy.deadline) = (0, policy.period * 60, policy.deadline / 3);
-    let (mut simulation, _) = start_settled_mesh(&scenario);
+    let options = SimulationOptions { traces_timers: true, ..SimulationOptions::new(1) };
+    let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(1)).unwrap();
+    let mut simulation = Simulation::with_channel(&scenario, plan, options, None).unwrap();
+    simulation.run_until(20.0);
+    assert!(simulation.is_mesh_settled());
+    simulation.take_timer_expiries();
     let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
     let node = simulation.get_mesh().get_nodes().find(|node| !proposers[..2].contains(node)).unwrap();
-    let times_s = [(); 9].map(|()| {
+    let restarts = [(); 9].map(|()| {
         let start_s = simulation.get_time_s();
         inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
         simulation.run_for(0.2);
         assert!(simulation.wait_until(200.0, |simulation| get_total(simulation, node).is_some()));
-        simulation.get_time_s() - start_s
+        let mut expiries = simulation.take_timer_expiries().into_iter();
+        let is_postponed =
+            expiries.any(|expiry| (expiry.node, expiry.timer) == (proposers[0], Timer::RoundAdmission));
+        (is_postponed, simulation.get_time_s() - start_s)
     });
     // The wait for other triggers is a fifth of the deadline, and the wait for the budget several deadlines.
-    let first_postponed_s = times_s.iter().find(|time_s| **time_s > times_s[0] + 1.0);
-    assert!(first_postponed_s.is_some_and(|time_s| *time_s < 10.0), "{times_s:?}");
+    let first_postponed = restarts.iter().position(|(is_postponed, _)| *is_postponed);
+    let first_slow = restarts.iter().position(|(_, time_s)| *time_s >= 10.0);
+    assert!(first_postponed.is_some_and(|index| first_slow == Some(index + 1)), "{restarts:?}");
 }
