@@ -189,11 +189,11 @@ impl Drafter {
                 regions,
             });
         }
-        let is_polled =
-            |held: &HeldSummary| held.find_collector(&runtime.environment.mesh, plan.cycle).is_some();
+        let is_polled = |held: &HeldSummary| {
+            held.is_shared && held.find_collector(&runtime.environment.mesh, plan.cycle).is_some()
+        };
         self.is_eager = is_eagerly_endorsed(&runtime.environment.mesh, &proposal)
             && choice.evidence.is_none()
-            && find_passed_proposer(runtime).is_none()
             && selected.iter().all(|held| held.is_some_and(is_polled));
         self.cycle = plan.cycle;
         let summaries = selected.iter().map(|held| Some((*held)?.prefix)).collect();

@@ -15,7 +15,7 @@ use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{
     Certificate, Certified, Dependency, Endorsement, Item, Notice, Proposal, ProposalChoice, Statement,
-    Summary, SummaryQuery, Threshold,
+    Summary, SummaryQuery, Threshold, TrafficClass,
 };
 use crate::{Instant, Mesh, NodeId, ZoneId};
 
@@ -28,6 +28,8 @@ pub(super) struct HeldSummary {
     /// The site member that led it.
     pub leader: NodeId,
     pub arrival: Instant,
+    /// Whether it has come in a multicast to the first signers.
+    pub is_shared: bool,
 }
 
 impl HeldSummary {
@@ -103,6 +105,7 @@ impl Summaries {
         runtime: &Runtime,
         certificate: &Arc<Certificate<Summary>>,
         leader: NodeId,
+        class: TrafficClass,
     ) -> Verdict {
         let (environment, mesh, configuration) =
             (&runtime.environment, &runtime.environment.mesh, runtime.get_configuration());
@@ -125,7 +128,8 @@ impl Summaries {
             self.held.remove(indexes[0]);
         }
         self.notices.handle_summary(&summary);
-        self.held.push(HeldSummary { prefix, summary, leader, arrival: environment.now });
+        let is_shared = class == TrafficClass::SharedOperand;
+        self.held.push(HeldSummary { prefix, summary, leader, arrival: environment.now, is_shared });
         Verdict::Done
     }
 

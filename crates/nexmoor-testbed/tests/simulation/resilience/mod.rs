@@ -1,6 +1,7 @@
 //! Scripted faults against the contract. See `journal/decisions/defences.md`. Every input starts at 1.
 
 mod cell_results;
+mod center;
 mod certificates;
 mod collecting;
 mod committees;

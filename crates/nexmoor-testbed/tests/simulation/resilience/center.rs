@@ -1,0 +1,161 @@
+//! The center of a mesh with shards: the guess, the endorsement without a request, and the council's merged votes.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::NodeId;
+use nexmoor_core::wire::{Abridged, AbridgedContent, Envelope, Item, Message, RequestBody, Signed};
+use nexmoor_testbed::check::{CheckOptions, check_history};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind};
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::{Role, Simulation};
+
+use super::{generate_with, has_binding_answers};
+use crate::schedules::{SETTLE_S, edit_messages, inject_fault, observe_items};
+
+const WINDOW_END_S: f64 = 20.0;
+
+type Items = Arc<Mutex<Vec<Item>>>;
+
+/// Returns two regions of several shards at the start of their first cycle.
+fn start_mesh() -> (Scenario, Simulation) {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, 160, 1)
+    };
+    let settings = [("region_size", "100"), ("shard_size", "30"), ("groundwater.method", "direct")];
+    let mut scenario = generate_with(options, &settings);
+    scenario.deployment.aggregates_signatures = Some(true);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(0.0);
+    (scenario, simulation)
+}
+
+fn record_items(simulation: &mut Simulation) -> Items {
+    let items = Items::default();
+    let recorded = items.clone();
+    observe_items(simulation, move |item| recorded.lock().unwrap().push(item.clone()));
+    items
+}
+
+fn find_body(item: &Item) -> Option<&RequestBody> {
+    match item {
+        Item::Request(signed)
+        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. }) => {
+            Some(&signed.content.body)
+        }
+        _ => None,
+    }
+}
+
+fn has_item(items: &Items, predicate: impl Fn(&Item) -> bool) -> bool {
+    items.lock().unwrap().iter().any(predicate)
+}
+
+/// Asserts that every device but `victim` has the right binding answers within `limit_s` of the window's end.
+#[track_caller]
+fn assert_binding_round(
+    (scenario, simulation): &mut (Scenario, Simulation),
+    victim: Option<NodeId>,
+    limit_s: f64,
+) {
+    let is_settled = |mesh: &Simulation| {
+        mesh.get_mesh().get_nodes().all(|node| Some(node) == victim || has_binding_answers(mesh, node))
+    };
+    assert!(simulation.wait_until(WINDOW_END_S + limit_s - simulation.get_time_s(), is_settled));
+    simulation.abandon_submissions();
+    assert_eq!(
+        check_history(scenario, simulation.get_history(), &CheckOptions::for_safety_only())
+            .unwrap()
+            .violations,
+        []
+    );
+}
+
+#[test]
+fn the_first_cycle_needs_no_phase_and_few_votes_reach_the_proposer() {
+    let mut mesh = start_mesh();
+    let items = record_items(&mut mesh.1);
+    assert_binding_round(&mut mesh, None, SETTLE_S / 2.0);
+    assert!(!has_item(&items, |item| matches!(item, Item::Aggregate(_))));
+    assert!(!has_item(&items, |item| matches!(find_body(item), Some(RequestBody::Endorse { .. }))));
+    assert!(has_item(
+        &items,
+        |item| matches!(item, Item::Vote(vote) if vote.signatures.list_signers().len() > 2)
+    ));
+}
+
+#[test]
+fn a_false_guess_costs_only_phases() {
+    let mut mesh = start_mesh();
+    let (items, proposer) = (record_items(&mut mesh.1), mesh.1.find_leader(Role::Proposer));
+    let (topology, key) =
+        (mesh.1.get_mesh().clone(), mesh.1.get_plan().device_keys[proposer.to_index()].to_signing_key());
+    edit_messages(&mut mesh.1, [proposer], move |message| {
+        if let Message::Routed(Envelope { item: Item::Request(signed), .. }) = message
+            && let RequestBody::Guess { guess, .. } = &mut Arc::make_mut(signed).content.body
+        {
+            for payload in guess.stages.iter_mut().flatten() {
+                payload.reals.iter_mut().for_each(|value| *value *= 3.0);
+                payload.bytes.iter_mut().for_each(|byte| *byte ^= 0x15);
+            }
+            *signed = Arc::new(Signed::sign(&topology, &key, signed.content.clone()));
+        }
+        true
+    });
+    assert_binding_round(&mut mesh, None, SETTLE_S);
+    assert!(has_item(&items, |item| matches!(item, Item::Aggregate(_))));
+}
+
+#[test]
+fn a_member_that_spoils_every_sum_of_votes_stops_no_decision() {
+    let mut mesh = start_mesh();
+    let (council, proposer) =
+        (mesh.1.get_mesh().get_first_configuration().council.clone(), mesh.1.find_leader(Role::Proposer));
+    let mut neighbors = mesh.1.get_mesh().get_neighbors(proposer).iter().map(|neighbor| neighbor.node);
+    let corrupt = neighbors.find(|node| council.contains(*node)).unwrap();
+    // The first signature that it sends is valid, but for another statement than all later ones.
+    let first = Mutex::new(None);
+    edit_messages(&mut mesh.1, [corrupt], move |message| {
+        if let Message::Routed(Envelope { item: Item::Vote(vote), .. }) = message
+            && let Some(aggregate) = &mut vote.signatures.aggregate
+        {
+            aggregate.signature = *first.lock().unwrap().get_or_insert(aggregate.signature);
+        }
+        true
+    });
+    assert_binding_round(&mut mesh, None, SETTLE_S);
+}
+
+#[test]
+fn the_round_follows_soon_after_the_death_of_its_proposer_at_any_step() {
+    let steps: [fn(&Item) -> bool; 4] = [
+        |item| matches!(find_body(item), Some(RequestBody::Guess { .. })),
+        |item| matches!(item, Item::Endorsement(_)),
+        |item| matches!(find_body(item), Some(RequestBody::Commit(_))),
+        |item| {
+            matches!(
+                item,
+                Item::Decision(_) | Item::Abridged(Abridged { content: AbridgedContent::Decision(_), .. })
+            )
+        },
+    ];
+    for is_step in steps {
+        let mut mesh = start_mesh();
+        let (proposer, is_silent) = (mesh.1.find_leader(Role::Proposer), Arc::new(AtomicBool::new(false)));
+        let flag = is_silent.clone();
+        // Nothing leaves the proposer from that step on.
+        edit_messages(&mut mesh.1, [proposer], move |message| {
+            flag.fetch_or(
+                matches!(message, Message::Routed(envelope) if is_step(&envelope.item)),
+                Ordering::Relaxed,
+            );
+            !flag.load(Ordering::Relaxed)
+        });
+        assert!(mesh.1.wait_until(WINDOW_END_S + SETTLE_S, |_| is_silent.load(Ordering::Relaxed)));
+        inject_fault(&mut mesh.1, FaultKind::Crash, &[proposer], 300.0);
+        assert_binding_round(&mut mesh, Some(proposer), SETTLE_S * 0.6);
+    }
+}
