@@ -8,7 +8,8 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::Runtime;
-use crate::speculation::{build_guess, compute_forecast, merge_forecasts};
+use crate::speculation::{build_guess, compute_forecast, find_speculation, merge_forecasts};
+use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::Audience;
 use crate::wire::{Guess, InputForecast, Reading, Record, RequestBody, Threshold};
@@ -36,6 +37,35 @@ pub(crate) fn handle_guess(runtime: &mut Runtime, author: NodeId, cycle: u64, gu
     runtime.guess.take_if(|held| held.cycle != cycle || rank <= held.rank);
     runtime.guess.get_or_insert_with(|| ReceivedGuess { cycle, guess: guess.clone(), rank });
     Some(())
+}
+
+/// In a mesh without shards, a phase takes less time than these messages would.
+fn has_forecasts(environment: &Environment) -> bool {
+    environment.mesh.has_collecting_sites()
+        && (0..environment.stages.len()).any(|index| find_speculation(environment, index).is_some())
+}
+
+/// Returns how long before the window's end the shards forecast. The guess has to overtake the last records.
+fn compute_lead(environment: &Environment) -> Duration {
+    (environment.timing.get_crossing_time() * 2).min(environment.get_cycle_position().window * 2 / 5)
+}
+
+/// Returns whether the summary of a full poll waits for the root's guess. It does so for a few seconds, and only if no
+/// earlier round supplies a guess, since the round would otherwise miss for certain.
+pub(crate) fn poll_guess_wait(runtime: &mut Runtime) -> bool {
+    let (environment, position) = (&runtime.environment, runtime.environment.get_cycle_position());
+    let remaining = (position.window + compute_lead(environment) * 3 / 2).saturating_sub(position.elapsed);
+    let end = environment.now + remaining;
+    has_forecasts(environment)
+        && runtime
+            .get_latest_proposal()
+            .snapshot
+            .iter()
+            .all(|snapshot| snapshot.speculation.conclusions.iter().all(Option::is_none))
+        && !position.is_in_window
+        && find_open_cycle(runtime).is_some()
+        && runtime.find_root_guess().is_none()
+        && !runtime.environment.poll_deadline(Timer::GuessTimeout, end)
 }
 
 fn is_current(environment: &Environment, reading: &Reading) -> bool {
@@ -121,7 +151,8 @@ impl Forecaster {
         self.exchange.sent_zones.insert(zone);
         let body = RequestBody::Forecast { zone, cycle: self.exchange.cycle, forecast };
         let request = runtime.sign_request(Digest::default(), body);
-        runtime.send_item(Audience::Any, parents, &request);
+        // The way on which the parent's poll has arrived is known to work.
+        runtime.send_item(Audience::Each, runtime.select_leader(parents).as_slice(), &request);
     }
 
     fn forecast_shard(&self, runtime: &Runtime, shard: ZoneId) -> InputForecast {
@@ -184,8 +215,7 @@ impl Forecaster {
             &runtime.build_operator_values(),
             Some(&forecast),
         );
-        (guess.has_forecast && self.exchange.sent_guess.replace(guess.clone()).as_ref() != Some(&guess))
-            .then_some(())?;
+        (self.exchange.sent_guess.replace(guess.clone()).as_ref() != Some(&guess)).then_some(())?;
         let list_signers = |sites: &crate::manifest::Sites| {
             let leader = runtime.select_leader(&sites.list_computing_members())?;
             Some(runtime.list_first_signers(
@@ -208,12 +238,10 @@ impl Forecaster {
         find_record: impl Fn(ZoneId, NodeId) -> Option<&'a Record>,
     ) -> Option<()> {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
-        // In a mesh without shards, a phase takes less than these messages would.
-        mesh.has_collecting_sites().then_some(())?;
+        has_forecasts(&runtime.environment).then_some(())?;
         self.find_exchange(runtime)?;
         let (position, environment) = (runtime.environment.get_cycle_position(), &mut runtime.environment);
-        // The guess has to overtake the last records. A later forecast is more precise.
-        let lead = (environment.timing.get_crossing_time() * 2).min(position.window * 2 / 5);
+        let lead = compute_lead(environment);
         let [is_shard_due, is_region_due] = [lead, lead / 2].map(|lead| {
             environment.poll_deadline(
                 Timer::Forecast,

@@ -23,6 +23,8 @@ pub enum Timer {
     ScheduledRoundLead,
     /// A shard or a region sends its forecast of the window's inputs.
     Forecast,
+    /// A summary stops waiting for the root's guess.
+    GuessTimeout,
     /// A neighbor's mesh time has differed for long enough to poll.
     ClockDisagreement,
     /// The next clock poll may start.

@@ -98,7 +98,8 @@ impl Sender<'_> {
         let radio = self.environment.mesh.get_manifest().radio;
         let delay = self
             .get_hedge_delay(hop_count)
-            .max(radio.estimate_relay_time(call.hedge.operand_bytes as u32) / 2);
+            .max(radio.estimate_relay_time(call.hedge.operand_bytes as u32) / 2)
+            .max(call.request.policy.response_time);
         let time = self.environment.now + delay * (1 + call.hedge.spares.len() as u32);
         self.environment.poll_deadline(Timer::SignerHedge, *call.hedge.time.insert(time));
     }

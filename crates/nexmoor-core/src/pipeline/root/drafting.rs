@@ -12,7 +12,7 @@ use super::step_detector::build_reset_proposal;
 use super::summaries::{HeldSummary, Summaries, get_notice_expiry, is_eagerly_endorsed};
 use crate::agreement::binds_wrong_cycle;
 use crate::clock::{is_time_checked, poll_time_check};
-use crate::crypto::Digest;
+use crate::crypto::{Digest, encode_value};
 use crate::ids::collect_unique_ids;
 use crate::interface::Event;
 use crate::rpc::{ProbeTarget, Topic};
@@ -52,8 +52,8 @@ pub(super) struct Drafter {
     forwarded: Vec<[u8; 4]>,
     /// The proposal that is being endorsed, and the request for that.
     draft: Option<(Endorsement, RequestBody)>,
-    /// Whether the first signers endorse `draft` without a request.
-    is_eager: bool,
+    /// If the first signers endorse `draft` without a request: how long its summaries may still be on their way to them.
+    eager_delay: Option<Duration>,
     /// The cycle that the latest draft was to bind.
     pub cycle: Option<u64>,
     /// From when a draft may suspend a reachable device.
@@ -192,9 +192,12 @@ impl Drafter {
         let is_polled = |held: &HeldSummary| {
             held.is_shared && held.find_collector(&runtime.environment.mesh, plan.cycle).is_some()
         };
-        self.is_eager = is_eagerly_endorsed(&runtime.environment.mesh, &proposal)
+        let is_eager = is_eagerly_endorsed(&runtime.environment.mesh, &proposal)
             && choice.evidence.is_none()
             && selected.iter().all(|held| held.is_some_and(is_polled));
+        let byte_count = encode_value(&contents).len() as u32;
+        self.eager_delay =
+            is_eager.then(|| runtime.environment.mesh.get_manifest().radio.estimate_relay_time(byte_count));
         self.cycle = plan.cycle;
         let summaries = selected.iter().map(|held| Some((*held)?.prefix)).collect();
         Some((Endorsement { proposal }, RequestBody::Endorse { round, choice, summaries }))
@@ -232,18 +235,17 @@ impl Drafter {
             (!poll_time_check(runtime)).then_some(())?;
             if is_time_checked(runtime) {
                 let request = RequestBody::EndorseReset { round: runtime.get_next_round() };
-                (self.draft, self.cycle, self.is_eager) =
-                    (Some((build_reset_proposal(runtime), request)), None, false);
+                (self.draft, self.cycle, self.eager_delay) =
+                    (Some((build_reset_proposal(runtime), request)), None, None);
             }
         }
         if self.draft.is_none() {
             self.draft = self.build_draft(runtime, context, (root_index as u8, &threshold), site_leaders);
         }
         let (draft, request) = self.draft.as_ref()?;
-        let endorsement = match self.is_eager {
-            true => runtime.poll_eager_certificate(Topic::Endorse, threshold, draft, || request.clone())?,
-            false => runtime.poll_certificate(Topic::Endorse, threshold, draft, || request.clone())?,
-        };
+        let endorsement =
+            runtime
+                .collect_votes(Topic::Endorse, (threshold, self.eager_delay), draft, || request.clone())?;
         self.draft = None;
         Some(endorsement.to_certificate())
     }
