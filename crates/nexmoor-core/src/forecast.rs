@@ -50,22 +50,31 @@ fn compute_lead(environment: &Environment) -> Duration {
     (environment.timing.get_crossing_time() * 2).min(environment.get_cycle_position().window * 2 / 5)
 }
 
-/// Returns whether the summary of a full poll waits for the root's guess. It does so for a few seconds, and only if no
-/// earlier round supplies a guess, since the round would otherwise miss for certain.
+/// Returns whether `offset` has passed since the start of the cycle.
+fn poll_offset(environment: &mut Environment, timer: Timer, offset: Duration) -> bool {
+    environment.poll_deadline(
+        timer,
+        environment.now + offset.saturating_sub(environment.get_cycle_position().elapsed),
+    )
+}
+
+/// Returns whether no earlier round supplies a guess, so that the next round misses unless the forecast is complete.
+fn needs_forecast(runtime: &Runtime) -> bool {
+    let mut conclusions =
+        runtime.get_latest_proposal().snapshot.iter().flat_map(|snapshot| &snapshot.speculation.conclusions);
+    conclusions.all(Option::is_none)
+}
+
+/// Returns whether the summary of a full poll waits for the root's guess, which it does for a few seconds if it needs one.
 pub(crate) fn poll_guess_wait(runtime: &mut Runtime) -> bool {
-    let (environment, position) = (&runtime.environment, runtime.environment.get_cycle_position());
-    let remaining = (position.window + compute_lead(environment) * 3 / 2).saturating_sub(position.elapsed);
-    let end = environment.now + remaining;
-    has_forecasts(environment)
-        && runtime
-            .get_latest_proposal()
-            .snapshot
-            .iter()
-            .all(|snapshot| snapshot.speculation.conclusions.iter().all(Option::is_none))
+    let position = runtime.environment.get_cycle_position();
+    let end = position.window + compute_lead(&runtime.environment) * 3 / 2;
+    has_forecasts(&runtime.environment)
+        && needs_forecast(runtime)
         && !position.is_in_window
         && find_open_cycle(runtime).is_some()
         && runtime.find_root_guess().is_none()
-        && !runtime.environment.poll_deadline(Timer::GuessTimeout, end)
+        && !poll_offset(&mut runtime.environment, Timer::GuessTimeout, end)
 }
 
 fn is_current(environment: &Environment, reading: &Reading) -> bool {
@@ -240,28 +249,23 @@ impl Forecaster {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
         has_forecasts(&runtime.environment).then_some(())?;
         self.find_exchange(runtime)?;
-        let (position, environment) = (runtime.environment.get_cycle_position(), &mut runtime.environment);
-        let lead = compute_lead(environment);
-        let [is_shard_due, is_region_due] = [lead, lead / 2].map(|lead| {
-            environment.poll_deadline(
-                Timer::Forecast,
-                environment.now + position.window.saturating_sub(position.elapsed + lead),
-            )
-        });
-        is_shard_due.then_some(())?;
+        let (position, lead) = (runtime.environment.get_cycle_position(), compute_lead(&runtime.environment));
+        poll_offset(&mut runtime.environment, Timer::Forecast, position.window - lead).then_some(())?;
+        let region_end =
+            if needs_forecast(runtime) { position.window + lead / 2 } else { position.window - lead / 4 };
         for (shard, site) in configuration.collecting_sites.iter().filter(|_| position.is_in_window) {
             if !self.exchange.sent_zones.contains(shard) && runtime.find_rank(&site.members) == Some(0) {
                 let parents = configuration.get_sites(&mesh, mesh.get_shard_region(*shard)).list_members();
                 self.send_forecast(runtime, *shard, self.forecast_shard(runtime, *shard), &parents);
             }
         }
-        for (region, sites) in
-            mesh.get_regions().iter().zip(&configuration.regions).filter(|_| position.is_in_window)
-        {
+        for (region, sites) in mesh.get_regions().iter().zip(&configuration.regions) {
             let is_heard = |shard: &ZoneId| shard == region || self.exchange.forecasts[0].contains_key(shard);
             if !self.exchange.sent_zones.contains(region)
-                && (is_region_due || mesh.get_region_shards(*region).iter().all(is_heard))
+                && position.elapsed < position.window + lead
                 && runtime.find_rank(&sites.list_members()) == Some(0)
+                && (mesh.get_region_shards(*region).iter().all(is_heard)
+                    || poll_offset(&mut runtime.environment, Timer::Forecast, region_end))
                 && let Some(forecast) = self.forecast_region(runtime, *region, &find_record)
             {
                 self.send_forecast(runtime, *region, forecast, &configuration.list_proposers());

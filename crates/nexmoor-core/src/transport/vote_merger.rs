@@ -109,7 +109,10 @@ mod tests {
     fn create_vote(statement: Digest, signer: u32) -> Vote {
         Vote::new(
             statement,
-            Signatures::sign(NodeId(signer), &crate::crypto::SigningKey::from_bytes(&[0; 32]), statement),
+            Signatures {
+                individual: [(NodeId(signer), Environment::for_ring(7).sign_digest(statement))].into(),
+                aggregate: None,
+            },
         )
     }
 
