@@ -13,7 +13,7 @@ use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::deployment::check_device_count;
 use crate::keys::{
-    DeviceKeyPairs, KeyRole, Keys, get_public_key, issue_aggregation_keys, select_aggregating_voters,
+    DeviceKeyPairs, KeyRole, Keys, benefits_from_aggregation, get_public_key, issue_aggregation_keys,
 };
 use crate::layout::build_zones;
 use crate::lineage::{build_lineage, check_committees};
@@ -103,10 +103,12 @@ pub fn build_plan(
         stage_notes.push(preparation.notes);
         stage_costs.push(preparation.cost);
     }
-    let voters = select_aggregating_voters(&mesh, deployment.aggregates_signatures);
     let mut manifest = mesh.into_manifest();
     manifest.workflow.stages = specs;
-    issue_aggregation_keys(&mut manifest, &voters, key_source.get_previous_manifest(), &keys.device_seed);
+    manifest.delegation.aggregation_issuers.clear();
+    if deployment.aggregates_signatures.unwrap_or(benefits_from_aggregation(&manifest)) {
+        issue_aggregation_keys(&mut manifest, key_source.get_previous_manifest(), &keys.device_seed);
+    }
     let mesh = Arc::new(index_manifest(manifest)?);
     let stages = registry.build_stages(&mesh).map_err(locate)?;
     summary_size::check_summary_size(&mesh, &stages)?;

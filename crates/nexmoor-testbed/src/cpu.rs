@@ -49,6 +49,12 @@ impl CpuProfile {
         }
     }
 
+    /// Returns the `aggregate_signatures` that an operator of such devices would set. A manifest names no processor, so
+    /// the planner's own choice assumes a `cortex_a`.
+    pub fn get_aggregation_setting(self) -> Option<bool> {
+        (self == Self::CortexM4).then_some(false)
+    }
+
     /// Returns the time for `counts`.
     pub fn compute_work_time_s(self, counts: WorkCounts) -> f64 {
         Work::ALL.into_iter().zip(counts).map(|(work, count)| count as f64 * self.get_unit_time_s(work)).sum()

@@ -166,6 +166,8 @@ impl Scenario {
         }
         self.deployment.radio = radio_settings.build_scenario_radio();
         self.cpu_profile = settings.cpu_profile;
+        self.deployment.aggregates_signatures =
+            self.deployment.aggregates_signatures.or(self.cpu_profile.get_aggregation_setting());
         for field in &self.deployment.workflow.parameters {
             let name = &field.name;
             let values = match settings.other_keys.get(name) {

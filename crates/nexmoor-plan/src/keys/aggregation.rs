@@ -1,27 +1,30 @@
-//! Selects the devices whose votes are aggregated, and issues their BLS keys.
+//! Chooses whether votes are aggregated, and issues the BLS keys.
 //!
 //! Invariant: every new key is computed here from its secret, so no device can choose one.
 
 use std::collections::HashMap;
 
+use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{AggregationSecret, SigningKey, encode_value};
 use nexmoor_core::link::derive_link_public_key;
 use nexmoor_core::manifest::IssuedKey;
-use nexmoor_core::{Manifest, Mesh};
 
-/// In a smaller mesh, the routes are too short to repay the checks.
-const MIN_NODE_COUNT: usize = 500;
+/// A smaller mesh meets its deadline with Ed25519, whose checks a corrupt device cannot make as expensive.
+const MIN_NODE_COUNT: usize = 100;
+/// On a faster radio, a Cortex-A spends more time on the checks than the shorter certificates save.
+const MAX_BITS_PER_SECOND: u32 = 500_000;
 
-/// Returns for each device whether it votes with a BLS key. `choice` is the workflow's `aggregate_signatures`.
-pub(crate) fn select_aggregating_voters(mesh: &Mesh, choice: Option<bool>) -> Vec<bool> {
-    vec![choice.unwrap_or(mesh.get_node_count() >= MIN_NODE_COUNT); mesh.get_node_count()]
+/// Returns whether the devices of `manifest` get BLS keys, unless the workflow sets `aggregate_signatures`.
+/// `journal/decisions/aggregated-certificates.md` has the measurements.
+pub(crate) fn benefits_from_aggregation(manifest: &Manifest) -> bool {
+    manifest.devices.len() >= MIN_NODE_COUNT
+        && manifest.radio.bits_per_second.is_some_and(|rate| rate <= MAX_BITS_PER_SECOND)
 }
 
-/// Gives exactly the devices that `voters` marks a key. Those that have one in `previous` keep it, so that a fleet change
-/// distributes few bytes. The secret of a new issuer is derived from `seed`.
+/// Gives every device a key. Those that have one in `previous` keep it, so that a fleet change distributes few bytes.
+/// The secret of a new issuer is derived from `seed`.
 pub(crate) fn issue_aggregation_keys(
     manifest: &mut Manifest,
-    voters: &[bool],
     previous: Option<&Manifest>,
     seed: &SigningKey,
 ) {
@@ -36,18 +39,16 @@ pub(crate) fn issue_aggregation_keys(
         &encode_value(&(seed.to_bytes(), manifest.version)),
     );
     let issuer_index = issuers.len() as u32;
-    issuers.push(derive_link_public_key(&issuer_secret));
-    for (device, is_voter) in manifest.devices.iter_mut().zip(voters) {
-        device.aggregation_key = is_voter.then(|| match kept.get(&device.link_key) {
-            Some(issued) => (*issued).clone(),
-            None => {
-                let key = AggregationSecret::derive(&issuer_secret, &device.link_key).to_public_key();
-                Box::new(IssuedKey { issuer_index, key })
-            }
-        });
+    if manifest.devices.iter().any(|device| !kept.contains_key(&device.link_key)) {
+        issuers.push(derive_link_public_key(&issuer_secret));
     }
-    let used =
-        manifest.devices.iter().filter_map(|device| Some(device.aggregation_key.as_ref()?.issuer_index));
-    issuers.truncate(used.max().map_or(0, |index| index as usize + 1));
+    for device in &mut manifest.devices {
+        let issue_key = || {
+            let key = AggregationSecret::derive(&issuer_secret, &device.link_key).to_public_key();
+            Box::new(IssuedKey { issuer_index, key })
+        };
+        device.aggregation_key =
+            Some(kept.get(&device.link_key).map_or_else(issue_key, |key| (*key).clone()));
+    }
     manifest.delegation.aggregation_issuers = issuers;
 }

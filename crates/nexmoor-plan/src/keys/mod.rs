@@ -14,7 +14,7 @@ use nexmoor_core::crypto::{DeviceKeys, PublicKey, SigningKey, encode_value};
 use nexmoor_core::link::derive_link_public_key;
 use nexmoor_core::manifest::{Delegation, OperatorCertificate};
 
-pub(crate) use self::aggregation::{issue_aggregation_keys, select_aggregating_voters};
+pub(crate) use self::aggregation::{benefits_from_aggregation, issue_aggregation_keys};
 pub use self::rotation::{Rotation, RunningState, rotate_daily_key, rotate_operator_key};
 use crate::{DeviceSpec, PlanError};
 

@@ -75,8 +75,9 @@ pub fn rotate_operator_key(
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
     // Whoever has stolen the operator key from the planner's computer may have seen an issuer's secret there.
-    let voters = Vec::from_iter(previous.devices.iter().map(|device| device.aggregation_key.is_some()));
-    issue_aggregation_keys(&mut manifest, &voters, None, &generate_key()?);
+    if previous.has_aggregation_keys() {
+        issue_aggregation_keys(&mut manifest, None, &generate_key()?);
+    }
     let mut rotation = issue_daily_key(previous, manifest, &operator_key, keeps_values, running)?;
     rotation.issued_keys.push((KeyRole::Operator, operator_key));
     if previous.delegation.certificate.is_none() {

@@ -56,6 +56,25 @@ fn installed_devices_get_their_keys_by_a_manifest_and_keep_them_until_they_are_r
 }
 
 #[test]
+fn by_default_only_a_large_mesh_on_a_slow_radio_aggregates() {
+    for (node_count, bits_per_second, expected) in [
+        (100, Some(150_000), true),
+        (99, Some(150_000), false),
+        (100, Some(1_200_000), false),
+        (100, None, false),
+    ] {
+        let mut deployment = Deployment::from_edges(node_count, build_chain(node_count), Workflow::default());
+        deployment.radio.bits_per_second = bits_per_second;
+        let plan = build_plan(&deployment, &Registry::default(), KeySource::Seeded(1)).unwrap();
+        assert_eq!(
+            plan.mesh.get_manifest().has_aggregation_keys(),
+            expected,
+            "{node_count}, {bits_per_second:?}"
+        );
+    }
+}
+
+#[test]
 fn a_rotation_of_the_operator_key_replaces_every_aggregation_key() {
     let plan = plan_chain(3, true, KeySource::Random);
     let (_, recovery_key) = plan.issued_keys.iter().find(|(role, _)| *role == KeyRole::Recovery).unwrap();

@@ -76,7 +76,10 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, PlanErro
     workflow.policy.input_window = Duration::from_secs_f64(options.input_window_s);
     let links = build_links(&mut create_stream("links"), options, &network);
     let radio = Radio { medium: options.medium, ..get_radio_profile(&options.radio_profile)? };
-    let deployment = Deployment::new(build_devices(&network), links, radio, workflow);
+    let mut deployment = Deployment::new(build_devices(&network), links, radio, workflow);
+    let setting = options.overrides.iter().rfind(|(key, _)| key == "aggregate_signatures");
+    deployment.aggregates_signatures =
+        setting.map(|(_, value)| value == "true").or(options.cpu_profile.get_aggregation_setting());
     let (readings, quotas_m3) = hydrology::sample_readings(&mut create_stream("readings"), options, &network);
     let faults = faults::build_faults(&mut create_stream("faults"), options, &network, &corrupt);
     Ok(Scenario {

@@ -164,8 +164,8 @@ impl Case {
             cell_size: choose_item(generator, &[2, 3, 4, 6, 12]),
             fan_out: choose_item(generator, &[2, 3, 4]),
         };
-        // The planner would aggregate no signature in meshes of these sizes.
-        scenario.deployment.aggregates_signatures = Some(seed % 6 == 5);
+        // The planner would aggregate no signature in a small mesh.
+        scenario.deployment.aggregates_signatures = (seed % 6 == 5).then_some(true);
         let (period_s, window_s) = (options.cycle_duration_s, options.input_window_s);
         let mut quiet_s = generator.random_range(8.0..70.0);
         // Half of the schedules surround a later scheduled round, so that disks have state to lose.
