@@ -97,10 +97,12 @@ pub(crate) fn speculate_region(
 ) -> RegionSpeculation {
     let (context, mut expansions) =
         (Context::for_survey(&environment.mesh), Vec::<(usize, Expansion)>::new());
-    let get_guess = |index: usize| {
-        let guess = guess.stages.get(index)?.as_ref();
-        guess.filter(|guess| guess.is_valid() && guess.get_byte_count() <= MAX_GUESS_BYTES)
-    };
+    let guesses = map_stages(environment, |index, stage| {
+        let guess =
+            guess.stages.get(index)?.as_ref().filter(|guess| guess.get_byte_count() <= MAX_GUESS_BYTES);
+        stage.restrict_guess(&context, guess?, region)
+    });
+    let get_guess = |index: usize| guesses.get(index)?.as_ref();
     let reductions = map_stages(environment, |index, stage| {
         let upstream = match find_source(environment, index) {
             Some(source) => Some(&expansions.iter().find(|(other, _)| *other == source)?.1),

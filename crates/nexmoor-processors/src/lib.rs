@@ -3,6 +3,7 @@
 
 extern crate alloc;
 
+mod bits;
 pub mod iterations;
 pub mod linear;
 pub mod reducers;

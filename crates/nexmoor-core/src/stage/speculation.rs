@@ -91,6 +91,11 @@ pub trait Speculation: Send + Sync {
         forecast: Option<&Payload>,
     ) -> Option<Payload>;
 
+    /// Returns the part of `guess` that `region` reads, which its summary repeats. Restricting that again must not change it.
+    fn restrict_guess(&self, _context: &Context<'_>, guess: &Payload, _region: ZoneId) -> Option<Payload> {
+        Some(guess.clone())
+    }
+
     /// Reduces all devices of `region`, in the order of its zone. Like a pre-aggregation, it sees neither parameters nor
     /// upstream values. `upstream` is the expansion of the only upstream stage, unless that has a common value.
     fn reduce_region(

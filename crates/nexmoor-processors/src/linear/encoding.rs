@@ -45,7 +45,11 @@ impl Magnitude {
         Self::from_code(get_max_magnitude([value]).to_bits() >> Self::DROPPED_BITS)
     }
 
-    fn from_code(code: u64) -> Self {
+    pub fn to_code(self) -> u64 {
+        u16::from_be_bytes(self.0).into()
+    }
+
+    pub fn from_code(code: u64) -> Self {
         Self((code as u16).to_be_bytes())
     }
 

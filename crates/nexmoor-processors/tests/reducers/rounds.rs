@@ -27,7 +27,7 @@ pub struct Round {
     pub phase_count: usize,
     /// The conclusions in the proposal.
     pub conclusions: Vec<Option<Conclusion>>,
-    /// The size of each region's pre-aggregations and reductions, and of its reductions in a retry.
+    /// The size of each region's guess, pre-aggregations and reductions, and of its reductions in a retry.
     pub summary_bytes: Vec<usize>,
     pub retry_bytes: Vec<usize>,
     /// The size of all cell results.
@@ -132,22 +132,30 @@ impl Pipeline {
         })
     }
 
-    fn reduce_regions<'a>(
+    /// Returns the part of its guess that each region reads, and its reductions.
+    fn reduce_regions(
         &self,
         context: &Context<'_>,
-        guesses: &'a [Guess],
+        guesses: &[Guess],
         inputs: &Inputs,
-    ) -> Vec<(&'a Guess, Payloads)> {
-        let regions = self.mesh.get_regions().iter().zip(guesses.iter().cycle());
+    ) -> Vec<(Guess, Payloads)> {
         let context = &Context { parameters: &[], contributor_count: 0, ..*context };
-        regions.map(|(region, guess)| (guess, self.reduce_region(context, guess, *region, inputs))).collect()
+        let reduce_region = |(region, guess): (&ZoneId, &Guess)| {
+            let stages = self.map_stages(|index, stage| {
+                stage.restrict_guess(context, guess.stages.get(index)?.as_ref()?, *region)
+            });
+            let guess = Guess { stages, ..*guess };
+            let reductions = self.reduce_region(context, &guess, *region, inputs);
+            (guess, reductions)
+        };
+        self.mesh.get_regions().iter().zip(guesses.iter().cycle()).map(reduce_region).collect()
     }
 
     /// Concludes the stages that follow the first, whose value is `common`. A retry has no `surveys`.
     fn conclude_stages(
         &self,
         context: &Context<'_>,
-        regions: &[(&Guess, Payloads)],
+        regions: &[(Guess, Payloads)],
         common: &Estimate,
         surveys: Option<&Payloads>,
     ) -> Vec<Option<Conclusion>> {
@@ -226,7 +234,10 @@ impl Pipeline {
         let context = &self.get_context(parameters, inputs.iter().flatten().count() as u32);
         let regions = self.reduce_regions(context, guesses, inputs);
         let mut round = Round {
-            summary_bytes: regions.iter().map(|(_, own)| count_bytes(own)).collect(),
+            summary_bytes: regions
+                .iter()
+                .map(|(guess, own)| count_bytes(&guess.stages) + count_bytes(own))
+                .collect(),
             ..Round::default()
         };
         let surveys = Payloads::from_iter((0..self.stages.len()).map(|index| {

@@ -4,6 +4,7 @@
 //! of the other devices, and solves the rows above the regions. Those values are decided with the round, and each region
 //! then solves its own rows. Values are rounded only as far as a proven lower bound on the smallest answer allows.
 
+mod condensed;
 mod region;
 mod root;
 
@@ -23,6 +24,9 @@ use super::encoding::Magnitude;
 use super::real::Real;
 use super::solver::{LinearSolve, decode_result};
 use super::system::{find_region, get_zones};
+
+/// The share of the predicted smallest answer's tolerance that the rounding of the coefficients may take.
+const COEFFICIENT_SHARE: f64 = 0.12;
 
 /// The error that rounding may add to each coefficient of a region's boundary. Without one, the region selects it.
 type Precision = Option<Magnitude>;
@@ -68,7 +72,7 @@ impl<T: Real> Speculation for LinearSolve<T> {
         _members: &[Member<'_>],
         upstream: Option<&Expansion>,
     ) -> Option<(Payload, Option<Expansion>)> {
-        Some((wrap_value(&self.condense_region(context, unwrap_value(guess)?, region, upstream?)?), None))
+        Some((self.condense_region(context, unwrap_value(guess)?, region, upstream?)?, None))
     }
 
     fn conclude(

@@ -5,38 +5,23 @@ use alloc::vec::Vec;
 
 use nexmoor_core::stage::{Bounded, Context, Expansion, Member, Payload, StageError};
 use nexmoor_core::{Reason, ZoneId};
-use serde::{Deserialize, Serialize};
 
-use super::Precision;
-use crate::linear::answers::{decode_answers, encode_answers};
+use super::condensed::{Bounds, CondensedRegion, round_level};
+use super::{COEFFICIENT_SHARE, Precision};
+use crate::linear::answers::decode_answers;
 use crate::linear::direct::factors::{eliminate_fronts, list_pivot_columns, substitute_fronts};
 use crate::linear::encoding::{Magnitude, get_max_magnitude};
 use crate::linear::real::Real;
 use crate::linear::solver::LinearSolve;
+use crate::linear::system::get_depth;
 use crate::linear::varying::check_value_count;
 
-/// Before a round has shown what the answers need, coefficients keep this precision, relative to the largest.
-const FIRST_PRECISION: f64 = 2e-14;
-
-/// The right-hand side at the center of the box, or one of its slopes.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Column {
-    /// The column condensed onto the boundary, without row scaling.
-    pub boundary: Payload,
-    /// The largest error and the largest element of the column.
-    pub input_error: Magnitude,
-    pub largest_input: Magnitude,
-    /// The largest element of its solution with a boundary of zeros.
-    pub largest_value: Magnitude,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct CondensedRegion {
-    pub columns: Vec<Column>,
-    /// A typical value of the region, and the extremes of the answers' differences from it, if the boundary has that value.
-    pub level: f32,
-    pub deviations: [f32; 2],
-}
+/// Without a precision in the guess, a region whose answers may be near 0 keeps this one, relative to its largest element.
+const FULL_PRECISION: f64 = 8e-15;
+/// A region can predict its answers if a boundary of ones raises them by less than this on average.
+const MAX_MEAN_RESPONSE: f64 = 0.25;
+/// It then allows for answers elsewhere that are smaller by this factor.
+const OTHER_REGION_RATIO: f64 = 8.0;
 
 impl<T: Real> LinearSolve<T> {
     pub(super) fn condense_region(
@@ -45,63 +30,69 @@ impl<T: Real> LinearSolve<T> {
         precision: Precision,
         region: ZoneId,
         expansion: &Expansion,
-    ) -> Option<CondensedRegion> {
+    ) -> Option<Payload> {
         let (mesh, system, fronts) =
             (context.mesh, &*self.system, self.list_fronts(context.mesh, Some(region))?);
         let (factors, nodes) = (&fronts.first()?.factors, mesh.get_zone_nodes(region));
         nodes.iter().all(|node| check_value_count(mesh, system, *node, 1).is_ok()).then_some(())?;
         let (zeros, scale) =
             (vec![T::default(); system.get_row_count()], system.compute_varying_scale(context));
-        let interior = list_pivot_columns(&fronts);
-        let (mut columns, mut center, mut max_error) =
-            (Vec::new(), Vec::new(), precision.map(Magnitude::to_value));
+        // By row, over all columns: the input's error, its change, and the solution's change.
+        let (mut sums, mut columns, mut center) = (vec![[0.0; 3]; zeros.len()], Vec::new(), Vec::new());
         for index in 0..expansion.iter().map(Vec::len).fold(1, usize::max) {
-            let (mut values, mut input_error, mut largest_input) = (zeros.clone(), 0.0_f64, 0.0_f64);
+            let (mut values, mut solution, is_slope) = (zeros.clone(), zeros.clone(), f64::from(index > 0));
             for (node, coefficients) in nodes.iter().zip(expansion) {
                 for row in system.get_device_rows(*node) {
                     let constant = if index == 0 { system.get_constant(*row) } else { 0.0 };
-                    let coefficient = coefficients.get(index).copied().unwrap_or_default();
-                    let term = system.compute_term(*row, constant, scale, coefficient);
+                    let term = system.compute_term(
+                        *row,
+                        constant,
+                        scale,
+                        coefficients.get(index).copied().unwrap_or_default(),
+                    );
                     values[*row as usize] = (term.value * system.get_row_scale(*row)).into();
-                    input_error = input_error.max(term.absolute_error);
-                    largest_input = largest_input.max(term.value.abs()).max(constant.abs());
+                    sums[*row as usize][0] +=
+                        term.absolute_error + 4.0 * f64::EPSILON * (term.value.abs() + constant.abs());
+                    sums[*row as usize][1] += is_slope * term.value.abs();
                 }
             }
             eliminate_fronts(&fronts, &mut values);
-            let boundary = factors.rows[factors.pivot_count..].iter();
-            let boundary = Vec::from_iter(
-                boundary.map(|row| values[*row as usize].to_f64() / system.get_row_scale(*row)),
-            );
-            let max_error =
-                *max_error.get_or_insert(FIRST_PRECISION * get_max_magnitude(boundary.iter().copied()));
-            let mut solution = zeros.clone();
             substitute_fronts(&fronts, &values, &mut solution);
-            let largest_value = get_max_magnitude(interior.clone().map(|row| solution[row].to_f64()));
-            let [input_error, largest_input, largest_value] =
-                [input_error, largest_input, largest_value].map(Magnitude::round_up);
-            columns.push(Column {
-                boundary: encode_answers(boundary, max_error),
-                input_error,
-                largest_input,
-                largest_value,
-            });
+            let boundary = factors.rows[factors.pivot_count..].iter();
+            columns.push(Vec::from_iter(
+                boundary.map(|row| values[*row as usize].to_f64() / system.get_row_scale(*row)),
+            ));
+            list_pivot_columns(&fronts)
+                .for_each(|row| sums[row][2] += is_slope * solution[row].get_magnitude());
             if index == 0 {
-                center = solution;
+                center = Vec::from_iter(solution.into_iter().map(T::to_f64));
             }
         }
         let mut responses = zeros.clone();
         factors.columns[factors.pivot_count..].iter().for_each(|row| responses[*row as usize] = 1.0.into());
         substitute_fronts(&fronts, &zeros, &mut responses);
-        let answers = interior.filter(|row| system.is_answer_row(*row as u32));
-        // With `level` on the boundary, a row differs from it by its first element less `level` times its second.
-        let answers =
-            Vec::from_iter(answers.map(|row| [center[row].to_f64(), 1.0 - responses[row].to_f64()]));
-        let [product, square] =
-            [0, 1].map(|index| answers.iter().map(|pair| pair[index] * pair[1]).sum::<f64>());
-        let level = Some((product / square) as f32).filter(|level| level.is_finite()).unwrap_or(0.0);
-        let deviations = answers.iter().map(|[value, weight]| (value - f64::from(level) * weight) as f32);
-        let deviations = [f32::min, f32::max].map(|select| deviations.clone().reduce(select).unwrap_or(0.0));
-        Some(CondensedRegion { columns, level, deviations })
+        // With `level` on the boundary, a row differs from it by its center value less `level` times its weight.
+        let answers = || list_pivot_columns(&fronts).filter(|row| system.is_answer_row(*row as u32));
+        let get_weight = |row: usize| 1.0 - responses[row].to_f64();
+        let sum_answers = |get_term: &dyn Fn(usize) -> f64| answers().map(get_term).sum::<f64>();
+        let level = round_level(
+            sum_answers(&|row| center[row] * get_weight(row))
+                / sum_answers(&|row| get_weight(row) * get_weight(row)),
+        );
+        let [input_error, input_change] =
+            [0, 1].map(|index| get_max_magnitude(sums.iter().map(|sums| sums[index])));
+        let deviation = get_max_magnitude(
+            answers().map(|row| (center[row] - level * get_weight(row)).abs() + sums[row][2]),
+        );
+        let largest_value = get_max_magnitude(center.iter().copied());
+        let is_predictable = sum_answers(&|row| responses[row].get_magnitude() - MAX_MEAN_RESPONSE) < 0.0;
+        let smallest = if is_predictable { (level.abs() - deviation) / OTHER_REGION_RATIO } else { 0.0 };
+        let gain = self.direct.gains.levels[get_depth(mesh, region)][1];
+        let own_precision = (COEFFICIENT_SHARE * mesh.get_policy().tolerance * smallest / gain)
+            .max(FULL_PRECISION * get_max_magnitude(columns[0].iter().copied()));
+        let bounds = Bounds { input_error, input_change, largest_value, deviation, boundary_error: 0.0 };
+        CondensedRegion { columns, level, bounds }
+            .encode_payload(precision.map_or(own_precision, Magnitude::to_value))
     }
 
     /// Returns the solution at the rows of `region`, given that above the regions. The decided error bound allows for

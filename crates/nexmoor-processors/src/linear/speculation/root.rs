@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 use nexmoor_core::stage::{Context, Payload, ROUNDING_LIMIT, Resolution, Verdict};
 use nexmoor_core::{Mesh, ZoneId};
 
-use super::region::CondensedRegion;
-use super::{State, unwrap_value};
+use super::condensed::{Bounds, CondensedRegion};
+use super::{COEFFICIENT_SHARE, State};
 use crate::linear::accuracy::{Accuracy, RELATIVE_FLOOR};
 use crate::linear::answers::{decode_answers, encode_answers};
 use crate::linear::direct::BOUND_MARGIN;
@@ -20,16 +20,17 @@ use crate::linear::real::Real;
 use crate::linear::solver::{LinearSolve, build_short_result};
 use crate::linear::system::{get_depth, get_level_count};
 
-/// The shares of the smallest answer's tolerance for all errors before the separators' values are rounded, for that
-/// rounding, and for the coefficients' rounding in the next round. The rest is for the answers' encoding.
-const SOLVE_SHARE: f64 = 0.4;
+/// The shares of the smallest answer's tolerance for all errors before the separators' values are rounded, and for that
+/// rounding. The rest is for the answers' encoding.
+const SOLVE_SHARE: f64 = 0.5;
 const SEPARATOR_SHARE: f64 = 0.25;
-const COEFFICIENT_SHARE: f64 = 0.05;
+/// In one row, about this many columns are rounded by half a step.
+const ROUNDED_COLUMN_COUNT: f64 = 3.0;
 /// The share of the floor's tolerance for all errors, if an answer may be within rounding of 0.
 const FLOOR_SHARE: f64 = 0.9;
 /// A region's own inputs have at most this multiple of the error that the root's have.
 const LOCAL_INPUT_RATIO: f64 = 2.0;
-/// Covers the `f32` deviations of a region, and the rounding of its estimated answers.
+/// Covers the rounding of the estimated answers.
 const ESTIMATE_MARGIN: f64 = 1e-6;
 /// Larger values would slow down every message that holds the proposal, so they take a phase.
 const MAX_SEPARATOR_BYTES: usize = 4_000;
@@ -37,15 +38,10 @@ const MAX_SEPARATOR_BYTES: usize = 4_000;
 /// One region at the true point.
 struct Part<'a, T> {
     fronts: Vec<&'a Front<T>>,
-    condensed: CondensedRegion,
-    /// Bounds on the error of its right-hand side, and on its change from the center.
-    input_error: f64,
-    input_change: f64,
-    /// A bound on the error of its condensed right-hand side, and the depth of its zone.
-    boundary_error: f64,
+    /// The depth of its zone.
     depth: usize,
-    /// A bound on the effect of the slopes on its solution, with a boundary of zeros.
-    variation: f64,
+    level: f64,
+    bounds: Bounds,
 }
 
 /// What the answers' magnitudes are known to be.
@@ -61,32 +57,23 @@ impl<T: Real> LinearSolve<T> {
         &self,
         mesh: &Mesh,
         values: &mut [T],
-        (region, condensed): (ZoneId, CondensedRegion),
+        (region, payload): (ZoneId, &Payload),
         coordinates: &[f64],
     ) -> Option<Part<'_, T>> {
         let fronts = self.list_fronts(mesh, Some(region))?;
-        eliminate_fronts(&fronts, values);
         let factors = &fronts.first()?.factors;
-        let (rows, [mut input_error, mut input_change, mut boundary_error, mut variation]) =
-            (&factors.rows[factors.pivot_count..], [0.0; 4]);
-        for (index, column) in condensed.columns.iter().enumerate() {
-            let factor = if index == 0 { 1.0 } else { *coordinates.get(index - 1)? };
-            let (boundary, error) = decode_answers(&column.boundary, rows.len())?;
-            for (row, value) in rows.iter().zip(&boundary) {
-                let term = T::from(factor * value * self.system.get_row_scale(*row));
-                values[*row as usize] = values[*row as usize] + term;
-            }
-            let largest_input = column.largest_input.to_value();
-            boundary_error += factor.abs() * (error + 8.0 * f64::EPSILON * get_max_magnitude(boundary));
-            input_error +=
-                factor.abs() * (column.input_error.to_value() + 4.0 * f64::EPSILON * largest_input);
-            if index > 0 {
-                variation += factor.abs() * column.largest_value.to_value();
-                input_change += factor.abs() * largest_input;
-            }
+        let rows = &factors.rows[factors.pivot_count..];
+        let CondensedRegion { columns, level, bounds } =
+            CondensedRegion::decode_payload(payload, rows.len())?;
+        (columns.len() <= 1 + coordinates.len()).then_some(())?;
+        eliminate_fronts(&fronts, values);
+        for (index, row) in rows.iter().enumerate() {
+            let slopes =
+                columns.iter().skip(1).zip(coordinates).map(|(column, factor)| factor * column[index]);
+            let term = (columns.first()?[index] + slopes.sum::<f64>()) * self.system.get_row_scale(*row);
+            values[*row as usize] = values[*row as usize] + term.into();
         }
-        let depth = get_depth(mesh, region);
-        Some(Part { fronts, condensed, input_error, input_change, boundary_error, depth, variation })
+        Some(Part { depth: get_depth(mesh, region), fronts, level, bounds })
     }
 
     /// Bounds the answers from the `solution` above the regions, the `eliminated` corrections and each region's deviations.
@@ -108,11 +95,10 @@ impl<T: Real> LinearSolve<T> {
             }
         };
         add_answers(upper, solution, [0.0; 2]);
-        for Part { fronts, condensed: CondensedRegion { level, deviations, .. }, variation, .. } in parts {
-            let (level, [low, high]) = (f64::from(*level), deviations.map(f64::from));
-            let mut differences = Vec::from_iter(solution.iter().map(|value| *value - level.into()));
+        for Part { fronts, level, bounds, .. } in parts {
+            let mut differences = Vec::from_iter(solution.iter().map(|value| *value - (*level).into()));
             substitute_fronts(fronts, eliminated, &mut differences);
-            add_answers(fronts, &differences, [level + low - variation, level + high + variation]);
+            add_answers(fronts, &differences, [level - bounds.deviation, level + bounds.deviation]);
         }
         magnitudes
     }
@@ -142,12 +128,7 @@ impl<T: Real> LinearSolve<T> {
         for ((region, payloads), coordinates) in
             mesh.get_regions().iter().zip(regions).zip(&upstream.coordinates)
         {
-            parts.push(self.add_region(
-                mesh,
-                &mut values,
-                (*region, unwrap_value((*payloads)?.1)?),
-                coordinates,
-            )?);
+            parts.push(self.add_region(mesh, &mut values, (*region, (*payloads)?.1), coordinates)?);
         }
         let upper = self.list_fronts(mesh, None)?;
         eliminate_fronts(&upper, &mut values);
@@ -158,14 +139,12 @@ impl<T: Real> LinearSolve<T> {
         let norm = find_largest(&|part| part.fronts[0].subtree_norm * part.fronts[0].extension_norm.max(1.0));
         // It bounds the sum of the solutions of all columns, each of which is rounded on its own.
         let largest_sum = norm * get_max_magnitude(separators.iter().copied())
-            + find_largest(&|part| {
-                part.condensed.columns.first().map_or(0.0, |column| column.largest_value.to_value())
-            })
-            + (2.0 + norm) * gains.input * (correction + find_largest(&|part| part.input_change));
+            + find_largest(&|part| part.bounds.largest_value)
+            + (2.0 + norm) * gains.input * (correction + find_largest(&|part| part.bounds.input_change));
         let input_error = gains.input
             * (scale.abs() * upstream.absolute_error
                 + correction_error
-                + find_largest(&|part| part.input_error));
+                + find_largest(&|part| part.bounds.input_error));
         let rounding_error = gains.rounding * largest_sum;
         let local_error = Magnitude::round_up(LOCAL_INPUT_RATIO * input_error + rounding_error);
         let local_gain = if system.is_m_matrix() { 1.0 } else { 1.0 + norm };
@@ -177,7 +156,7 @@ impl<T: Real> LinearSolve<T> {
             });
             BOUND_MARGIN * norm * errors.sum::<f64>()
         };
-        let boundary_error = propagate_error(&|part| part.boundary_error);
+        let boundary_error = propagate_error(&|part| part.bounds.boundary_error);
         let solve_error = boundary_error
             + BOUND_MARGIN * (norm * (input_error + rounding_error) + local_gain * local_error.to_value());
 
@@ -185,8 +164,8 @@ impl<T: Real> LinearSolve<T> {
         let (tolerance, rounding_limit) = (mesh.get_policy().tolerance, ROUNDING_LIMIT * largest);
         // By the next round, the answers may move by as much as they differ.
         let next_error =
-            (COEFFICIENT_SHARE * tolerance * (2.0 * smallest - largest)).max(rounding_limit / 4.0);
-        let next_precision = next_error / propagate_error(&|part| part.condensed.columns.len() as f64);
+            (COEFFICIENT_SHARE * tolerance * (2.0 * smallest - largest)).max(rounding_limit / 2.0);
+        let next_precision = next_error / propagate_error(&|_| ROUNDED_COLUMN_COUNT);
         let mut state = State { next_precision: Some(Magnitude::round_down(next_precision)), solution: None };
         let budget = tolerance * (smallest - solve_error);
         let max_error = if solve_error <= SOLVE_SHARE * budget {

@@ -132,14 +132,17 @@ impl Solution {
         }
     }
 
-    /// Returns the price that yields the shares, if it is finite, and a bound on the error of each.
-    pub(super) fn get_price(&self, cost: BuiltInCost) -> Option<(Ball, f64)> {
-        let price = if self.is_free {
-            Some(Ball::ZERO).filter(|_| cost == BuiltInCost::Quadratic)
-        } else {
-            self.price
-        };
-        Some((price?, self.errors.1))
+    /// Returns the price that yields the shares, if it is finite.
+    pub(super) fn get_price(&self, cost: BuiltInCost) -> Option<Ball> {
+        if self.is_free { Some(Ball::ZERO).filter(|_| cost == BuiltInCost::Quadratic) } else { self.price }
+    }
+
+    /// Returns a bound on the error of a share whose slope near the price is at most `steepest_slope`.
+    pub(super) fn bound_share_error(&self, steepest_slope: f64) -> f64 {
+        let ShortPair(price_error, total_error) = self.errors;
+        self.price.map_or(total_error, |_| {
+            total_error.min(steepest_slope * price_error * (1.0 + 4.0 * f64::EPSILON))
+        })
     }
 
     /// Returns the share of `member`. `compute_share` encloses a claim's shares at all prices in a ball.

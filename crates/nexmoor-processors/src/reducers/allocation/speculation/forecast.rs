@@ -16,7 +16,7 @@ use crate::reducers::allocation::problem::Operands;
 use crate::reducers::allocation::sketch::Sketch;
 
 /// The box extends this many standard deviations of the sampling error.
-const DEVIATION_COUNT: f64 = 4.0;
+const DEVIATION_COUNT: f64 = 3.5;
 /// The assumed change of the levels in a shard without new inputs, in ramp widths, or relatively of its demands.
 const UNOBSERVED_CHANGE: f64 = 0.02;
 /// In a first round, this share of the devices is expected to get no input, with this standard deviation.

@@ -1,90 +1,78 @@
-//! The exact operands of the devices with a breakpoint in the box, column by column. Decimal inputs take 7 bytes each.
+//! The exact operands of the devices with a breakpoint in the box, column by column. Decimal inputs take 6 bytes each.
 
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Payload, PayloadReader, PayloadValue, StageError};
-use nexmoor_core::wire::{decode_integers, encode_integers};
-
+use crate::bits::{BitReader, BitWriter, MAX_INTEGER};
 use crate::reducers::allocation::problem::Operands;
 
 /// Keeps a listing of 64-bit inputs within one payload.
-pub(in crate::reducers::allocation) const MAX_LISTED_COUNT: usize = 400;
-/// A column with more decimals than this travels as `f64` values.
-const MAX_DECIMAL_COUNT: u8 = 9;
-const MALFORMED: &str = "the listed devices are malformed";
+pub(super) const MAX_LISTED_COUNT: usize = 400;
+/// The bits of a column's number of decimals. Their largest value stands for a column of `f64` values.
+const DECIMALS_BITS: u32 = 4;
+const NOT_DECIMAL: u32 = (1 << DECIMALS_BITS) - 1;
 
 /// Each device's position in its region, ascending, and its operands.
 #[derive(Debug, Default, PartialEq)]
 pub(in crate::reducers::allocation) struct Listing(pub Vec<(usize, Operands)>);
 
-fn decode_decimal(integer: u64, decimal_count: u8) -> f64 {
-    integer as f64 / 10_u64.pow(decimal_count.into()) as f64
+fn decode_decimal(integer: i64, decimal_count: u32) -> f64 {
+    integer as f64 / 10_u64.pow(decimal_count) as f64
 }
 
 /// Returns the fewest decimals that keep every bit of `values`, with the scaled values.
-fn encode_decimals(values: &[f64]) -> Option<(u8, Vec<u64>)> {
-    (0..=MAX_DECIMAL_COUNT).find_map(|decimal_count| {
+fn encode_decimals(values: &[f64]) -> Option<(u32, Vec<i64>)> {
+    (0..NOT_DECIMAL).find_map(|decimal_count| {
         let encode_value = |value: &f64| {
-            let integer = libm::round(value * 10_u64.pow(decimal_count.into()) as f64) as u64;
+            let integer = (libm::round(value * 10_u64.pow(decimal_count) as f64) as i64)
+                .clamp(-MAX_INTEGER, MAX_INTEGER);
             (decode_decimal(integer, decimal_count).to_bits() == value.to_bits()).then_some(integer)
         };
         Some((decimal_count, values.iter().map(encode_value).collect::<Option<_>>()?))
     })
 }
 
-impl PayloadValue for Listing {
-    fn write_to(&self, payload: &mut Payload) {
-        self.0.len().write_to(payload);
-        if self.0.is_empty() {
-            return;
-        }
+impl Listing {
+    pub fn write_to(&self, writer: &mut BitWriter) {
+        writer.write_integer(self.0.len() as i64);
         let gaps = self
             .0
             .iter()
-            .scan(0, |next, (position, _)| Some((position - core::mem::replace(next, position + 1)) as u64));
-        let mut bytes = Vec::new();
-        encode_integers(&Vec::from_iter(gaps), &mut bytes);
-        for column in 0..Operands::default().len() {
+            .scan(0, |next, (position, _)| Some(position - core::mem::replace(next, position + 1)));
+        writer.write_integers(&Vec::from_iter(gaps.map(|gap| gap as i64)));
+        for column in (0..Operands::default().len()).filter(|_| !self.0.is_empty()) {
             let values = Vec::from_iter(self.0.iter().map(|(_, operands)| operands[column]));
-            match encode_decimals(&values) {
-                Some((decimal_count, integers)) => {
-                    bytes.push(decimal_count);
-                    encode_integers(&integers, &mut bytes);
-                }
-                None => {
-                    bytes.push(u8::MAX);
-                    payload.reals.extend(values);
-                }
+            let decimals = encode_decimals(&values);
+            writer
+                .write_bits(decimals.as_ref().map_or(NOT_DECIMAL, |(count, _)| *count).into(), DECIMALS_BITS);
+            match decimals {
+                Some((_, integers)) => writer.write_integers(&integers),
+                None => values.iter().for_each(|value| writer.write_bits(value.to_bits(), u64::BITS)),
             }
         }
-        bytes.write_to(payload);
     }
 
-    fn read_from(reader: &mut PayloadReader<'_>) -> Result<Self, StageError> {
+    pub fn read_from(reader: &mut BitReader<'_>) -> Option<Self> {
         let count =
-            Some(reader.read_value()?).filter(|count| *count <= Payload::MAX_BYTES).ok_or(MALFORMED)?;
-        if count == 0 {
-            return Ok(Self::default());
-        }
-        let bytes: Vec<u8> = reader.read_value()?;
-        let mut bytes = &bytes[..];
-        let gaps = decode_integers(count, &mut bytes).ok_or(MALFORMED)?;
-        let positions = gaps.into_iter().scan(0_usize, |next, gap| {
+            usize::try_from(reader.read_integer()?).ok().filter(|count| *count <= MAX_LISTED_COUNT)?;
+        let positions = reader.read_integers(count)?.into_iter().scan(0_usize, |next, gap| {
             *next = next.saturating_add(gap as usize).saturating_add(1);
             Some((*next - 1, Operands::default()))
         });
         let mut devices = Vec::from_iter(positions);
-        for column in 0..Operands::default().len() {
-            let values: Vec<f64> = match *bytes.split_off_first().ok_or(MALFORMED)? {
-                decimal_count @ ..=MAX_DECIMAL_COUNT => {
-                    let integers = decode_integers(count, &mut bytes).ok_or(MALFORMED)?;
-                    integers.into_iter().map(|integer| decode_decimal(integer, decimal_count)).collect()
-                }
-                _ => (0..count).map(|_| reader.read_value()).collect::<Result<_, _>>()?,
+        for column in (0..Operands::default().len()).filter(|_| count > 0) {
+            let values: Vec<f64> = match reader.read_bits(DECIMALS_BITS)? as u32 {
+                NOT_DECIMAL => (0..count)
+                    .map(|_| reader.read_bits(u64::BITS).map(f64::from_bits))
+                    .collect::<Option<_>>()?,
+                decimal_count => reader
+                    .read_integers(count)?
+                    .into_iter()
+                    .map(|integer| decode_decimal(integer, decimal_count))
+                    .collect(),
             };
             devices.iter_mut().zip(values).for_each(|((_, operands), value)| operands[column] = value);
         }
-        Ok(Self(devices))
+        Some(Self(devices))
     }
 }
 
@@ -98,13 +86,17 @@ mod tests {
             Listing((0..40).map(|index| (11 * index, [0.5, 0.0, index as f64 / 4.0, level(index)])).collect())
         };
         let levels: [fn(usize) -> f64; 3] = [
-            |index| (27_000 + 97 * index) as f64 / 1e5,
+            |index| (27_000 + index * index) as f64 / 1e5,
             |index| 1.0 / (index + 3) as f64,
             |index| -(index as f64),
         ];
-        for listing in levels.map(build_listing).into_iter().chain([Listing::default()]) {
-            assert_eq!(Listing::from_payload(&listing.to_payload()).as_ref(), Ok(&listing));
+        for (index, listing) in levels.map(build_listing).into_iter().chain([Listing::default()]).enumerate()
+        {
+            let mut writer = BitWriter::default();
+            listing.write_to(&mut writer);
+            let payload = writer.into_payload();
+            assert_eq!(Listing::read_from(&mut BitReader::new(&payload)), Some(listing));
+            assert!(index > 0 || payload.bytes.len() < 40 * 3);
         }
-        assert!(build_listing(levels[0]).to_payload().get_byte_count() < 40 * 4);
     }
 }

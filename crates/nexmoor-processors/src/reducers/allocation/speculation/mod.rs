@@ -4,27 +4,25 @@
 //! of the other devices. The root then knows the exact total share on the box, and proves the price as a phase would.
 
 mod forecast;
+mod group;
 mod guess;
 mod listing;
 mod region;
 mod shares;
 mod total;
 
-use alloc::vec::Vec;
-
 use nexmoor_core::ZoneId;
 use nexmoor_core::metering::{Work, record_work};
 use nexmoor_core::stage::{
-    Conclusion, Context, Expansion, InputSample, Member, Outcome, Payload, PayloadValue, Resolution,
-    SpeculatedTerms, Speculation, Verdict,
+    Conclusion, Context, Expansion, InputSample, Member, Payload, PayloadValue, Resolution, SpeculatedTerms,
+    Speculation, Verdict,
 };
 
 use self::forecast::Forecast;
+pub(super) use self::group::{GroupTotal, ListedDevice, is_accurate};
 use self::guess::Tangent;
 pub(super) use self::guess::{GuessBox, Interval};
-pub(super) use self::listing::{Listing, MAX_LISTED_COUNT};
-use self::region::RegionTotal;
-pub(super) use self::shares::{ListedDevice, estimate_listed_total};
+pub(super) use self::region::RegionTotal;
 use self::total::MeshTotal;
 use super::breakpoints::BreakpointSearch;
 use super::groups::ROOT_GROUP;
@@ -34,6 +32,11 @@ use super::sketch::Hint;
 use super::solution::exceeds_cap;
 use crate::reducers::Ball;
 
+/// A region lists this many devices, and one in [`LISTED_DIVISOR`] more.
+const BASE_LISTED_COUNT: usize = 16;
+const LISTED_DIVISOR: usize = 4;
+/// A region halves the box at most this often to respect its limit.
+const MAX_HALVING_COUNT: u8 = 6;
 /// The floating-point operations on balls for one device, for a simulated processor's time.
 const OPERATIONS_PER_DEVICE: usize = 3_000;
 
@@ -67,7 +70,7 @@ impl BreakpointSearch {
         context: &Context<'_>,
         terms: &SpeculatedTerms<'_>,
         (reference, quota): (Ball, f64),
-        total: Option<&MeshTotal>,
+        total: Option<&MeshTotal<'_>>,
     ) -> Option<Verdict> {
         let tangent = total.and_then(|total| total.compute_tangent(quota));
         if terms.is_retry {
@@ -79,9 +82,11 @@ impl BreakpointSearch {
             // A phase of the search itself takes fewer bytes, but cannot finish the stages that read this one.
             (Some(_), _) if !self.has_downstream => return None,
             (Some(survey), _) => Hint::from_payload(survey).ok()?.to_interval(),
-            (None, Some(tangent)) => {
-                tangent.enclose_price(quota, context.contributor_count, total?.reference_shift)
-            }
+            (None, Some(tangent)) => tangent.enclose_price(
+                quota,
+                context.contributor_count,
+                (total?.group.reference_change / f64::from(tangent.surplus)).abs(),
+            ),
             (None, None) => {
                 let (guess, _) = terms.regions.iter().flatten().next()?;
                 GuessBox::from_payload(guess).ok()?.price
@@ -100,12 +105,10 @@ impl BreakpointSearch {
         let total = MeshTotal::new(self, context, &terms.regions, reference);
         let (mut resolution, mut verdict) = (None, None);
         if let Some(total) = &total {
-            if exceeds_cap(total.get_minimum(), quota) {
+            if exceeds_cap(total.group.sum_minimums(), quota) {
                 verdict = Some(Verdict::Resume(build_diagnosis_query(ROOT_GROUP)));
-            } else if let Some((window, summary)) = total.summarize_near_root(context, quota)
-                && let Ok(Outcome::Done(solution)) = self.search_window(context, &window, &summary)
-            {
-                resolution = total.resolve_shares(&solution);
+            } else if let Some((solution, point)) = total.solve_exactly(context, quota) {
+                resolution = point;
                 verdict = Some(Verdict::Hit(solution.to_payload()));
             }
         }
@@ -158,13 +161,12 @@ impl Speculation for BreakpointSearch {
     ) -> Option<(Payload, Option<Expansion>)> {
         let guess =
             GuessBox::from_payload(guess).ok().filter(|guess| guess.is_valid() && upstream.is_none())?;
-        let read_operands = |member: &Member<'_>| match member.input {
-            Some(_) => self.problem.read_operands(context, member).ok().map(Some),
-            None => Some(None),
-        };
-        let operands: Vec<_> = members.iter().map(read_operands).collect::<Option<_>>()?;
-        let (total, expansion) = RegionTotal::from_operands(self, guess, &operands)?;
-        Some((total.to_payload(), Some(expansion)))
+        let devices = self.read_devices(context, members, |_| Some(0))?;
+        let reductions = (0..=MAX_HALVING_COUNT)
+            .map_while(|count| RegionTotal::from_devices(self, &[guess], count, &devices));
+        let max_count = BASE_LISTED_COUNT + devices.len() / LISTED_DIVISOR;
+        let mut short = reductions.filter(|(total, _)| total.listing.0.len() <= max_count);
+        short.find_map(|(total, expansion)| Some((total.encode_payload()?, Some(expansion))))
     }
 
     fn conclude(

@@ -1,7 +1,9 @@
-//! One device's share on a box: an affine function, or else its exact ramp at the root.
+//! One device's share on a box, and whether it is affine there.
+
+use alloc::vec::Vec;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::stage::Bounded;
+use nexmoor_core::stage::{Context, Member};
 
 use super::guess::GuessBox;
 use crate::reducers::Ball;
@@ -10,53 +12,13 @@ use crate::reducers::allocation::breakpoints::BreakpointSearch;
 use crate::reducers::allocation::problem::Operands;
 use crate::reducers::allocation::ramp::Ramp;
 
-/// A device with a breakpoint in its box, at the true reference.
-#[derive(Clone)]
-pub(in crate::reducers::allocation) struct ListedDevice {
-    node: NodeId,
-    pub ramp: Ramp,
-    pub maximum: Ball,
-    center_share: Ball,
-}
-
-impl ListedDevice {
-    /// Returns the device, and how much its share at `price` exceeds that at the center of its box.
-    pub fn compute_correction(&self, price: Ball) -> (NodeId, Bounded) {
-        (self.node, (self.ramp.compute_share(price) - self.center_share).to_bounded())
-    }
-}
-
-/// Returns the total of an affine function and of the `listed` shares at `price`, and its slope, without a bound.
-pub(in crate::reducers::allocation) fn estimate_listed_total(
-    (intercept, slope): (Ball, Ball),
-    listed: &[ListedDevice],
-    price: f64,
-) -> (f64, f64) {
-    let affine = (intercept.get_value() + slope.get_value() * price, slope.get_value());
-    listed.iter().fold(affine, |(total, total_slope), ListedDevice { ramp, .. }| {
-        let [intercept, slope, lower, upper] =
-            [ramp.intercept, ramp.slope, ramp.lower, ramp.upper].map(Ball::get_value);
-        let share = intercept + slope * price;
-        let is_inside = lower < share && share <= upper;
-        (total + share.min(upper).max(lower), total_slope + if is_inside { slope } else { 0.0 })
-    })
-}
-
 impl BreakpointSearch {
-    pub(in crate::reducers::allocation) fn build_ramp(
-        &self,
-        operands: &Operands,
-        reference: Ball,
-    ) -> Option<Ramp> {
+    pub(super) fn build_ramp(&self, operands: &Operands, reference: Ball) -> Option<Ramp> {
         self.cost.build_ramp(&self.problem.build_claim(operands, reference)).ok()
     }
 
     /// Returns a device's share at the center of `guess`. A listed device's correction refers to it.
-    pub(in crate::reducers::allocation) fn compute_center_share(
-        &self,
-        operands: &Operands,
-        guess: &GuessBox,
-    ) -> Option<Ball> {
+    pub(super) fn compute_center_share(&self, operands: &Operands, guess: &GuessBox) -> Option<Ball> {
         Some(
             self.build_ramp(operands, guess.reference.center.into())?
                 .compute_share(guess.price.center.into()),
@@ -64,7 +26,7 @@ impl BreakpointSearch {
     }
 
     /// Returns the slopes of a share in the reference and the price, unless it may have a breakpoint in `guess`.
-    pub(in crate::reducers::allocation) fn find_slopes(
+    pub(super) fn find_slopes(
         &self,
         operands: &Operands,
         ramp: &Ramp,
@@ -99,20 +61,19 @@ impl BreakpointSearch {
         }
     }
 
-    /// Returns `None` if no valid input has `operands`.
-    pub(in crate::reducers::allocation) fn build_listed_device(
+    /// Returns the operands of each contributor among `members`, with the index that `find_index` gives its group.
+    pub(in crate::reducers::allocation) fn read_devices(
         &self,
-        node: NodeId,
-        operands: &Operands,
-        guess: &GuessBox,
-        reference: Ball,
-    ) -> Option<ListedDevice> {
-        self.problem.admits_operands(operands).then_some(())?;
-        Some(ListedDevice {
-            node,
-            ramp: self.build_ramp(operands, reference)?,
-            maximum: operands[2].max(operands[1]).into(),
-            center_share: self.compute_center_share(operands, guess)?,
-        })
+        context: &Context<'_>,
+        members: &[Member<'_>],
+        find_index: impl Fn(NodeId) -> Option<usize>,
+    ) -> Option<Vec<Option<(Operands, usize)>>> {
+        let read_device = |member: &Member<'_>| match member.input {
+            Some(_) => {
+                Some(Some((self.problem.read_operands(context, member).ok()?, find_index(member.node)?)))
+            }
+            None => Some(None),
+        };
+        members.iter().map(read_device).collect()
     }
 }

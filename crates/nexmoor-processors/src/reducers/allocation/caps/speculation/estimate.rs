@@ -5,14 +5,14 @@
 use alloc::vec;
 use alloc::vec::Vec;
 
+use nexmoor_core::Mesh;
 use nexmoor_core::metering::{Work, record_work};
 
 use super::guess::{CappedGuess, GroupPrices, Prediction};
-use super::region::GroupTotal;
 use crate::reducers::Ball;
 use crate::reducers::allocation::bracket::HIGHEST_PRICE;
 use crate::reducers::allocation::groups::{GroupTree, ROOT_GROUP};
-use crate::reducers::allocation::speculation::{GuessBox, Interval, estimate_listed_total};
+use crate::reducers::allocation::speculation::{GroupTotal, GuessBox, Interval};
 
 /// The error of an extrapolated total, per unit of its change and of the square of its relative change. The third is per
 /// unit of its change, divided by the square root of the group's size.
@@ -37,6 +37,7 @@ pub(super) struct Estimator<'a> {
     children: Vec<Vec<usize>>,
     /// The sum of each group's own minimums.
     minimums: Vec<f64>,
+    device_counts: Vec<usize>,
     /// The price over which a typical total loses its part above the minimums.
     price_scale: f64,
     /// The mean share above the minimum.
@@ -52,48 +53,45 @@ struct Estimate {
 }
 
 impl<'a> Estimator<'a> {
-    pub fn new(tree: &GroupTree, totals: &'a [GroupTotal], caps: &'a [f64]) -> Self {
+    pub fn new(mesh: &Mesh, tree: &GroupTree, totals: &'a [GroupTotal], caps: &'a [f64]) -> Self {
         let mut children = vec![Vec::new(); totals.len()];
         for (index, group) in tree.groups.iter().enumerate() {
             group.parent.into_iter().for_each(|parent| children[parent].push(index));
         }
-        let sum_minimums = |total: &GroupTotal| {
-            total
-                .listed
-                .iter()
-                .fold(total.minimum.get_value(), |sum, device| sum + device.ramp.lower.get_value())
-        };
+        let sum_minimums = |total: &GroupTotal| total.sum_minimums().get_value();
+        let mut device_counts = vec![0; totals.len()];
+        mesh.get_nodes().for_each(|node| device_counts[tree.get_innermost_group(node)] += 1);
         let mut estimator = Self {
             totals,
             caps,
             children,
             minimums: totals.iter().map(sum_minimums).collect(),
+            device_counts,
             price_scale: 0.0,
             mean_surplus: 0.0,
         };
         let tangents =
-            totals.iter().enumerate().map(|(group, total)| estimator.compute_tangent(group, total.range.low));
+            totals.iter().enumerate().map(|(group, total)| estimator.compute_tangent(group, total.ends[0]));
         let [surplus, slope] =
             tangents.fold([0.0; 2], |sums, tangent| [sums[0] + tangent[0], sums[1] + tangent[1]]);
         estimator.price_scale = surplus / -slope;
-        estimator.mean_surplus =
-            surplus / totals.iter().map(|total| total.device_count).sum::<usize>() as f64;
+        estimator.mean_surplus = surplus / mesh.get_node_count() as f64;
         estimator
     }
 
     /// Returns the total of a group's own devices above their minimums, and its slope, at a `price` in its range.
     fn compute_tangent(&self, group: usize, price: f64) -> [f64; 2] {
-        let GroupTotal { intercept, price_slope, listed, .. } = &self.totals[group];
-        record_work(Work::FloatOperation, 100 + 8 * listed.len());
-        let (total, slope) = estimate_listed_total((*intercept, *price_slope), listed, price);
+        record_work(Work::FloatOperation, 100 + 8 * self.totals[group].listed.len());
+        let (total, slope) = self.totals[group].estimate_total(price);
         [(total - self.minimums[group]).max(0.0), slope]
     }
 
     /// Returns the total of `group` at `price`, under its children's caps. `noise` is relative to one device's surplus.
     fn estimate_total(&self, group: usize, price: f64, noise: f64) -> Estimate {
-        let GroupTotal { range, reference_change, device_count, .. } = self.totals[group];
-        let ([known, slope], distance) =
-            (self.compute_tangent(group, range.clamp_price(price)), price - range.clamp_price(price));
+        let (GroupTotal { ends, reference_change, .. }, device_count) =
+            (&self.totals[group], self.device_counts[group]);
+        let nearest = price.min(ends[1]).max(ends[0]);
+        let ([known, slope], distance) = (self.compute_tangent(group, nearest), price - nearest);
         let exponent = if known > 0.0 { slope * distance / known } else { 0.0 };
         // Towards lower prices the slope grows by at most the devices that are still at their minimums.
         let surplus = known
@@ -160,11 +158,11 @@ impl<'a> Estimator<'a> {
             .price_scale
             .is_normal()
             .then(|| Interval::cover_ends(self.enclose_price(ROOT_GROUP, factor, 0.0)))?;
-        Some(CappedGuess {
-            uncapped: GuessBox::from_reference(reference, price),
-            groups: self.enclose_groups(factor, 0.0),
+        Some(CappedGuess::new(
+            GuessBox::from_reference(reference, price),
+            self.enclose_groups(factor, 0.0),
             retry_count,
-        })
+        ))
     }
 
     pub fn predict_round(&self, reference: Ball) -> Option<Prediction> {

@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 
 use nexmoor_core::impl_payload_value;
 use nexmoor_core::stage::{Payload, PayloadReader, PayloadValue, StageError};
-use nexmoor_core::wire::{decode_integers, encode_integers};
 
+use crate::bits::{BitReader, BitWriter};
 use crate::reducers::allocation::bracket::HIGHEST_PRICE;
 use crate::reducers::allocation::groups::GroupTree;
 use crate::reducers::allocation::speculation::{GuessBox, Interval};
@@ -22,52 +22,81 @@ const QUOTA_CHANGE_ERROR: f64 = 0.15;
 #[derive(Clone, Default)]
 pub(super) struct GroupPrices {
     step: f32,
-    /// The lowest price and the width, in steps. A width of 0 stands for a cap that equals the minimums.
-    multiples: [Vec<u64>; 2],
+    /// Groups, ascending, each with its lowest price and its width in steps. A width of 0 stands for a cap that equals the
+    /// minimums. Any other group's cap does not bind.
+    entries: Vec<[i64; 3]>,
 }
 
 impl GroupPrices {
+    /// `ends` has the lowest and the highest price of each group after the root.
     pub fn from_ends(ends: &[[f64; 2]]) -> Self {
         let finite = || ends.iter().filter(|[_, high]| *high < HIGHEST_PRICE);
         let widths = finite().map(|[low, high]| high - low).filter(|width| *width > 0.0);
         let highest = finite().map(|[_, high]| *high).fold(0.0, f64::max);
         let step = (widths.fold(highest, f64::min) / STEP_DIVISOR).max(highest / MAX_STEP_COUNT) as f32;
-        let encode_ends = |[low, high]: &[f64; 2]| {
-            let [first, last] =
-                [libm::floor(low / f64::from(step)) as u64, libm::ceil(high / f64::from(step)) as u64];
-            if *high < HIGHEST_PRICE { [first, last.saturating_sub(first).max(1)] } else { [0; 2] }
+        let encode_ends = |([low, high], group): (&[f64; 2], i64)| {
+            let [first, last] = [libm::floor(low / f64::from(step)), libm::ceil(high / f64::from(step))]
+                .map(|count| count.min(2.0 * MAX_STEP_COUNT) as i64);
+            if *high < HIGHEST_PRICE { [group, first, (last - first).max(1)] } else { [group, 0, 0] }
         };
         Self {
             step,
-            multiples: [0, 1].map(|index| ends.iter().map(|ends| encode_ends(ends)[index]).collect()),
+            entries: ends.iter().zip(1..).filter(|([_, high], _)| *high > 0.0).map(encode_ends).collect(),
         }
     }
 
-    /// Returns the lowest and the highest price of the group at `index`. A group without an entry is not binding.
-    fn get_ends(&self, index: usize) -> [f64; 2] {
-        match self.multiples.each_ref().map(|multiples| multiples.get(index).copied()) {
-            [Some(_), Some(0)] => [HIGHEST_PRICE; 2],
-            [Some(first), Some(width)] => {
-                [first, first.saturating_add(width)].map(|count| count as f64 * f64::from(self.step))
-            }
-            _ => [0.0; 2],
-        }
+    fn decode_ends(&self, [_, first, width]: [i64; 3]) -> [f64; 2] {
+        let ends = [first, first.saturating_add(width)].map(|count| count as f64 * f64::from(self.step));
+        if width == 0 { [HIGHEST_PRICE; 2] } else { ends }
+    }
+
+    fn get_ends(&self, group: usize) -> [f64; 2] {
+        self.entries
+            .iter()
+            .find(|entry| entry[0] == group as i64)
+            .map_or([0.0; 2], |entry| self.decode_ends(*entry))
+    }
+
+    pub fn retain_groups(&mut self, is_kept: impl Fn(usize) -> bool) {
+        self.entries.retain(|entry| is_kept(entry[0] as usize));
+    }
+
+    /// Drops the groups whose caps do not bind at any price from `lowest_price` on.
+    fn drop_below(mut self, lowest_price: f64) -> Self {
+        self.entries =
+            self.entries.iter().copied().filter(|entry| self.decode_ends(*entry)[1] > lowest_price).collect();
+        self
     }
 }
 
 impl PayloadValue for GroupPrices {
     fn write_to(&self, payload: &mut Payload) {
-        let mut bytes = Vec::new();
-        self.multiples.iter().for_each(|multiples| encode_integers(multiples, &mut bytes));
-        (self.step, self.multiples[0].len() as u8, bytes).write_to(payload);
+        let mut writer = BitWriter::default();
+        let gaps = self
+            .entries
+            .iter()
+            .scan(0, |previous, [group, ..]| Some(group - core::mem::replace(previous, *group)));
+        writer.write_integers(&Vec::from_iter(gaps));
+        (1..3).for_each(|index| {
+            writer.write_integers(&Vec::from_iter(self.entries.iter().map(|entry| entry[index])))
+        });
+        (self.step, self.entries.len() as u8, writer.into_payload().bytes).write_to(payload);
     }
 
     fn read_from(reader: &mut PayloadReader<'_>) -> Result<Self, StageError> {
         let (step, count, bytes): (f32, u8, Vec<u8>) = reader.read_value()?;
-        let mut bytes = &bytes[..];
-        let [first, widths] = [(); 2]
-            .map(|()| decode_integers(count.into(), &mut bytes).ok_or("the groups' prices are malformed"));
-        Ok(Self { step, multiples: [first?, widths?] })
+        let payload = Payload { reals: Vec::new(), bytes };
+        let mut reader = BitReader::new(&payload);
+        let is_valid =
+            |column: &Vec<i64>| column.iter().all(|value| (0..=2 * MAX_STEP_COUNT as i64).contains(value));
+        let [Some(gaps), Some(firsts), Some(widths)] =
+            [(); 3].map(|()| reader.read_integers(count.into()).filter(is_valid))
+        else {
+            return Err("the groups' prices are malformed".into());
+        };
+        let entries =
+            (0..gaps.len()).map(|index| [gaps[..=index].iter().sum(), firsts[index], widths[index]]);
+        Ok(Self { step, entries: entries.collect() })
     }
 }
 
@@ -82,10 +111,14 @@ pub(super) struct CappedGuess {
 impl_payload_value!(CappedGuess { uncapped, groups, retry_count });
 
 impl CappedGuess {
+    pub fn new(uncapped: GuessBox, groups: GroupPrices, retry_count: u8) -> Self {
+        Self { uncapped, groups: groups.drop_below(uncapped.get_price_ends()[0]), retry_count }
+    }
+
     /// Returns the box of each group's own devices, which pay the highest price on the path to the root.
     pub fn list_boxes(&self, tree: &GroupTree) -> Option<Vec<GuessBox>> {
         let mut boxes = vec![self.uncapped];
-        for (index, group) in tree.groups.iter().skip(1).enumerate() {
+        for (index, group) in tree.groups.iter().enumerate().skip(1) {
             let (own, inherited) = (self.groups.get_ends(index), boxes[group.parent?].get_price_ends());
             let [low, high] = [0, 1].map(|end| own[end].max(inherited[end]));
             let price = if low == inherited[0] && high == inherited[1] {
@@ -131,10 +164,6 @@ impl Prediction {
     pub fn into_guess(self, reference: Interval, quota: f64) -> CappedGuess {
         let error = f64::from(self.total_error) + QUOTA_CHANGE_ERROR * (quota - f64::from(self.total)).abs();
         let [low, high] = [quota + error, quota - error].map(|total| self.interpolate_price(total as f32));
-        CappedGuess {
-            uncapped: GuessBox { reference, price: Interval::cover_ends([low, high]) },
-            groups: self.groups,
-            retry_count: 0,
-        }
+        CappedGuess::new(GuessBox { reference, price: Interval::cover_ends([low, high]) }, self.groups, 0)
     }
 }

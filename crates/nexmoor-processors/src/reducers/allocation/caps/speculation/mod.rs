@@ -18,8 +18,7 @@ use nexmoor_core::{Mesh, ZoneId};
 
 use self::estimate::Estimator;
 use self::guess::{CappedGuess, Prediction};
-use self::region::{CappedRegion, GroupTotal};
-use super::curve::IndexedCurve;
+use self::region::build_curve;
 use super::range::PriceRange;
 use super::solver::Solver;
 use super::{CappedAllocation, PriceTable, Solution};
@@ -27,7 +26,7 @@ use crate::reducers::Ball;
 use crate::reducers::allocation::breakpoints::BreakpointSearch;
 use crate::reducers::allocation::infeasibility::build_diagnosis_query;
 use crate::reducers::allocation::solution::bound_largest_share;
-use crate::reducers::allocation::speculation::{GuessBox, Interval};
+use crate::reducers::allocation::speculation::{GroupTotal, GuessBox, Interval, is_accurate};
 
 /// Each retry extrapolates from nearer boxes. After this many, the phases send every breakpoint.
 const MAX_RETRY_COUNT: u8 = 2;
@@ -43,6 +42,11 @@ pub(in crate::reducers::allocation) struct CappedSpeculation {
 
 fn get_middle(range: PriceRange) -> Ball {
     Ball::from_interval(range.low, range.high)
+}
+
+/// Returns a bound on how much a share of `total` varies over `prices`, which a device gets in a wider encoding.
+fn bound_share_error(total: &GroupTotal, prices: PriceRange) -> f64 {
+    2.0 * total.steepest_slope * (prices.high - prices.low)
 }
 
 impl CappedSpeculation {
@@ -62,28 +66,19 @@ impl CappedSpeculation {
         prices: &[PriceRange],
     ) -> Resolution {
         let list_coordinates = |(region, boxes): (&ZoneId, &Vec<GuessBox>)| {
-            let groups = self.list_groups(mesh, *region).into_iter();
-            let prices = groups.map(|group| boxes[group].price.get_coordinate(get_middle(prices[group])));
+            let groups = self.list_groups(mesh, *region).into_iter().zip(boxes);
+            let prices = groups.map(|(group, guess)| guess.price.get_coordinate(get_middle(prices[group])));
             [boxes[0].reference.get_coordinate(reference)].into_iter().chain(prices).collect()
         };
-        let corrections = totals.iter().zip(prices).flat_map(|(total, range)| {
-            total.listed.iter().map(|device| device.compute_correction(get_middle(*range)))
-        });
-        // All slopes of one kind have the same sign, so a group's sum bounds each of its devices'.
-        let bound_error = |(group, total): (usize, &GroupTotal)| {
-            let slopes = [total.reference_slope, total.price_slope].map(Ball::get_max_magnitude);
-            let reaches = boxes.iter().map(|boxes| {
-                slopes[0] * boxes[group].reference.radius + slopes[1] * boxes[group].price.radius
-            });
-            slopes[0] * reference.get_radius()
-                + slopes[1] * get_middle(prices[group]).get_radius()
-                + 4.0 * f64::EPSILON * reaches.fold(0.0, f64::max)
-        };
+        let groups = || totals.iter().zip(prices);
+        let errors =
+            groups().map(|(total, range)| total.bound_expansion_error(bound_share_error(total, *range)));
         Resolution {
             coordinates: mesh.get_regions().iter().zip(boxes).map(list_coordinates).collect(),
-            corrections: corrections.collect(),
-            absolute_error: (1.0 + 8.0 * f64::EPSILON)
-                * totals.iter().enumerate().map(bound_error).fold(0.0, f64::max),
+            corrections: groups()
+                .flat_map(|(total, range)| total.list_corrections(get_middle(*range).get_midpoint()))
+                .collect(),
+            absolute_error: errors.fold(0.0, f64::max),
         }
     }
 
@@ -99,13 +94,12 @@ impl CappedSpeculation {
             let state: State = (Some(prediction), PriceTable::default());
             return Some((Conclusion { verdict: Verdict::Miss, state: state.to_payload() }, None));
         };
-        let estimator = Estimator::new(tree, &totals, &caps);
+        let estimator = Estimator::new(context.mesh, tree, &totals, &caps);
         let build_conclusion = |verdict, table| {
             let state: State = (estimator.predict_round(reference).filter(|_| !terms.is_retry), table);
             Conclusion { verdict, state: state.to_payload() }
         };
-        let curves =
-            Vec::from_iter(totals.iter().map(|total| IndexedCurve::new(total.build_curve(), total.range)));
+        let curves = Vec::from_iter(totals.iter().map(build_curve));
         let solver = Solver::new(tree, &curves, caps.clone(), self.search.cost);
         if let Some(group) = solver.find_infeasible_group() {
             return Some((
@@ -113,14 +107,19 @@ impl CappedSpeculation {
                 None,
             ));
         }
-        let is_exact = boxes.iter().all(|boxes| boxes[0].reference.contains(reference));
-        let is_inside = |(prices, GroupTotal { range, .. }): (&PriceRange, &GroupTotal)| {
-            range.low <= prices.low && prices.high <= range.high
+        let is_solved = |(prices, total): (&PriceRange, &GroupTotal), optimal_total: Ball| {
+            // The highest price stands for a cap that equals the minimums, which takes their exact sum.
+            (prices.low < PriceRange::ALL.high || total.minimum.get_radius() == 0.0)
+                && total.ends[0] <= prices.low
+                && prices.high <= total.ends[1]
+                && is_accurate(context, optimal_total.get_value(), bound_share_error(total, *prices) / 4.0)
         };
-        let prices = is_exact.then(|| solver.enclose_unrestricted_prices());
-        if let Some(prices) = prices.filter(|prices| prices.iter().zip(&totals).all(is_inside)) {
-            let result: Solution =
-                (PriceTable::default(), bound_largest_share(context, solver.compute_optimal_total()));
+        let prices = totals.iter().all(GroupTotal::is_exact).then(|| solver.enclose_unrestricted_prices());
+        let optimal_total = solver.compute_optimal_total();
+        if let Some(prices) =
+            prices.filter(|prices| prices.iter().zip(&totals).all(|group| is_solved(group, optimal_total)))
+        {
+            let result: Solution = (PriceTable::default(), bound_largest_share(context, optimal_total));
             let conclusion =
                 build_conclusion(Verdict::Hit(result.to_payload()), PriceTable::from_ranges(tree, &prices));
             return Some((
@@ -179,6 +178,13 @@ impl Speculation for CappedSpeculation {
         )
     }
 
+    fn restrict_guess(&self, context: &Context<'_>, guess: &Payload, region: ZoneId) -> Option<Payload> {
+        let (tree, nodes) = (&self.search.problem.tree, context.mesh.get_zone_nodes(region));
+        let mut guess = CappedGuess::from_payload(guess).ok()?;
+        guess.groups.retain_groups(|group| nodes.iter().any(|node| tree.is_in_group(*node, group)));
+        Some(guess.to_payload())
+    }
+
     fn reduce_region(
         &self,
         context: &Context<'_>,
@@ -187,12 +193,7 @@ impl Speculation for CappedSpeculation {
         members: &[Member<'_>],
         upstream: Option<&Expansion>,
     ) -> Option<(Payload, Option<Expansion>)> {
-        let boxes = CappedGuess::from_payload(guess)
-            .ok()
-            .filter(|_| upstream.is_none())?
-            .list_boxes(&self.search.problem.tree)?;
-        let (reduction, expansion) = CappedRegion::from_members(self, context, &boxes, region, members)?;
-        Some((reduction.to_payload(), Some(expansion)))
+        upstream.is_none().then(|| self.reduce_members(context, guess, region, members))?
     }
 
     fn conclude(
