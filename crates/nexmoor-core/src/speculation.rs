@@ -88,15 +88,16 @@ pub(crate) fn build_guess(
     Guess { stages, has_forecast: forecast.is_some_and(|forecast| !forecast.0.is_empty()) }
 }
 
-/// Reduces `members`, which are all devices of `region`, in each stage that can use `guess`.
+/// Reduces `members`, which are all devices of `region`, in each stage that can use `guess`. `expansions` has those of
+/// finished stages, by their indexes.
 pub(crate) fn speculate_region(
     environment: &Environment,
     guess: &Guess,
     region: ZoneId,
     members: &[Member<'_>],
+    mut expansions: Vec<(usize, Expansion)>,
 ) -> RegionSpeculation {
-    let (context, mut expansions) =
-        (Context::for_survey(&environment.mesh), Vec::<(usize, Expansion)>::new());
+    let context = Context::for_survey(&environment.mesh);
     let guesses = map_stages(environment, |index, stage| {
         let guess =
             guess.stages.get(index)?.as_ref().filter(|guess| guess.get_byte_count() <= MAX_GUESS_BYTES);

@@ -3,6 +3,7 @@
 //! Invariant: a conclusion is a pure function of the round's header, the tables and the guesses that the round names.
 
 use alloc::sync::Arc;
+use alloc::vec;
 use alloc::vec::Vec;
 
 use super::computation::{compute_first_step, convert_step};
@@ -11,7 +12,8 @@ use crate::crypto::{Digest, decode_value, encode_value};
 use crate::environment::Environment;
 use crate::speculation::{find_source, find_speculation, find_state, speculate_region};
 use crate::stage::{
-    Conclusion, Member, Payload, Resolution, SpeculatedTerms, StageError, Step, Verdict, sanitize_result,
+    Conclusion, Member, Operand, Payload, Resolution, SpeculatedTerms, StageError, Step, Verdict,
+    sanitize_result,
 };
 use crate::table::merge_surveys;
 use crate::wire::{Guess, RegionSpeculation, RoundHeader, RoundSpeculation, StageState, Surveys};
@@ -77,11 +79,16 @@ impl Evaluator {
             let stage = find_speculation(environment, index).filter(|_| stage_indexes.contains(&index))?;
             let source =
                 resolutions.iter().find(|(other, _)| Some(*other) == find_source(environment, index));
+            let is_source_done = surveys.is_none() && stage_indexes.first() == Some(&index);
+            let constant =
+                Resolution { coordinates: vec![Vec::new(); regions.len()], ..Resolution::default() };
             let terms = SpeculatedTerms {
                 regions: regions.iter().map(|region| region.get_stage(index)).collect(),
                 survey: surveys.and_then(|surveys| surveys.get(index)?.as_ref()?.as_ref().ok()),
                 common: self.build_member(environment, index, NodeId(0), None).ok()?,
-                upstream: source.map(|(_, resolution)| resolution),
+                upstream: source
+                    .map(|(_, resolution)| resolution)
+                    .or(Some(&constant).filter(|_| is_source_done)),
                 is_retry: surveys.is_none(),
             };
             let (conclusion, resolution) = stage.conclude(&context, &terms);
@@ -114,7 +121,32 @@ impl Evaluator {
         Some(guess)
     }
 
-    /// Returns the step that concludes a retry with `guess`, from each region's output of [`reduce_retry`].
+    /// Returns the upward value of `region` in a retry with `guess`. A finished upstream stage is expanded to constants.
+    pub(super) fn reduce_retry<'a>(
+        &self,
+        environment: &Environment,
+        guess: &Guess,
+        region: ZoneId,
+        get_input: impl Fn(NodeId) -> Option<&'a [f64]>,
+    ) -> Result<Payload, StageError> {
+        let members = list_bare_members(environment, region, get_input);
+        let stage_index = guess.stages.iter().position(Option::is_some).unwrap_or(0);
+        let expand_member = |member: &Member<'_>| match member.input {
+            Some(_) => {
+                let member = self.build_member(environment, stage_index, member.node, member.input).ok()?;
+                Some(Vec::from([Operand::from_upstream(0).read_scalar(&member).ok()?]))
+            }
+            None => Some(Vec::new()),
+        };
+        let source = find_source(environment, stage_index);
+        let expansion = source
+            .and_then(|source| Some((source, members.iter().map(expand_member).collect::<Option<_>>()?)));
+        Ok(wrap_value(
+            &speculate_region(environment, guess, region, &members, Vec::from_iter(expansion)).reductions,
+        ))
+    }
+
+    /// Returns the step that concludes a retry with `guess`, from each region's output of [`Self::reduce_retry`].
     pub(super) fn conclude_retry<'a>(
         &self,
         environment: &Environment,
@@ -195,15 +227,4 @@ pub(super) fn list_bare_members<'a>(
 ) -> Vec<Member<'a>> {
     let nodes = environment.mesh.get_zone_nodes(region).iter();
     nodes.map(|node| Member { node: *node, input: get_input(*node), upstream: Vec::new() }).collect()
-}
-
-/// Returns the upward value of `region` in a retry with `guess`.
-pub(super) fn reduce_retry<'a>(
-    environment: &Environment,
-    guess: &Guess,
-    region: ZoneId,
-    get_input: impl Fn(NodeId) -> Option<&'a [f64]>,
-) -> Result<Payload, StageError> {
-    let members = list_bare_members(environment, region, get_input);
-    Ok(wrap_value(&speculate_region(environment, guess, region, &members).reductions))
 }

@@ -24,6 +24,7 @@ pub struct InputSample<'a> {
 pub type Expansion = Vec<Vec<Bounded>>;
 
 /// The point at which a hit evaluates the [`Expansion`]s.
+#[derive(Default)]
 pub struct Resolution {
     /// For each region: the coordinates, each from -1 to 1.
     pub coordinates: Vec<Vec<f64>>,
@@ -41,7 +42,7 @@ pub struct SpeculatedTerms<'a> {
     pub survey: Option<&'a Payload>,
     /// A device without an input, which has the upstream values that are common to all devices.
     pub common: Member<'a>,
-    /// The hit of the only upstream stage.
+    /// The hit of the only upstream stage. In the stage's own retry that one is done, and its expansion is constant.
     pub upstream: Option<&'a Resolution>,
     /// Whether the guess is that of a [`Verdict::Retry`].
     pub is_retry: bool,
@@ -83,7 +84,8 @@ pub trait Speculation: Send + Sync {
         None
     }
 
-    /// Returns the next guess, from the latest [`Conclusion::state`] and the mesh's forecast.
+    /// Returns the next guess, from the latest [`Conclusion::state`] and the mesh's forecast. The context has a
+    /// contributor count only if the guess is for the retry of an upstream stage.
     fn guess(
         &self,
         context: &Context<'_>,

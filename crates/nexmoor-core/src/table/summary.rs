@@ -57,8 +57,10 @@ pub(crate) fn reduce_inputs(
     region: ZoneId,
     members: &[Member<'_>],
 ) -> (Surveys, RegionSpeculation) {
-    let (context, speculation) =
-        (Context::for_survey(&environment.mesh), speculate_region(environment, guess, region, members));
+    let (context, speculation) = (
+        Context::for_survey(&environment.mesh),
+        speculate_region(environment, guess, region, members, Vec::new()),
+    );
     let compute_survey = |index: usize| {
         let survey =
             environment.stages[index].get_survey().filter(|_| !speculation.replaces_survey(index))?;

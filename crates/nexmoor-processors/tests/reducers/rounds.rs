@@ -1,11 +1,12 @@
 //! Runs whole rounds as the runtime would, without a network: the forecast, the guess, a retry and the other phases.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nexmoor_core::stage::{
-    Algorithm, Conclusion, Context, Estimate, InputSample, Member, Payload, Query, Settled, SpeculatedTerms,
-    Speculation, StageError, Step, Verdict,
+    Algorithm, Conclusion, Context, Estimate, InputSample, Member, Operand, Payload, Query, Resolution,
+    Settled, SpeculatedTerms, Speculation, StageError, Step, Verdict,
 };
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
@@ -119,11 +120,15 @@ impl Pipeline {
         context: &Context<'_>,
         guess: &Guess,
         region: ZoneId,
-        inputs: &Inputs,
+        (inputs, finished): (&Inputs, Option<&Vec<Estimate>>),
     ) -> Payloads {
-        let (members, mut expansion) = (self.list_members(region, inputs, None), None);
+        let expand_member =
+            |member: Member<'_>| Vec::from([Operand::from_upstream(0).read_scalar(&member).unwrap()]);
+        let mut expansion = finished
+            .map(|_| self.list_members(region, inputs, finished).into_iter().map(expand_member).collect());
+        let members = self.list_members(region, inputs, None);
         self.map_stages(|index, stage| {
-            let (upstream, guess) = (expansion.take(), guess.stages.get(index)?.as_ref()?);
+            let (guess, upstream) = (guess.stages.get(index)?.as_ref()?, expansion.take());
             let reduction;
             (reduction, expansion) =
                 stage.reduce_region(context, guess, region, &members, upstream.as_ref())?;
@@ -132,12 +137,13 @@ impl Pipeline {
         })
     }
 
-    /// Returns the part of its guess that each region reads, and its reductions.
+    /// Returns the part of its guess that each region reads, and its reductions. The inputs come with the values of
+    /// the finished stage that a retry reads.
     fn reduce_regions(
         &self,
         context: &Context<'_>,
         guesses: &[Guess],
-        inputs: &Inputs,
+        inputs: (&Inputs, Option<&Vec<Estimate>>),
     ) -> Vec<(Guess, Payloads)> {
         let context = &Context { parameters: &[], contributor_count: 0, ..*context };
         let reduce_region = |(region, guess): (&ZoneId, &Guess)| {
@@ -159,8 +165,11 @@ impl Pipeline {
         common: &Estimate,
         surveys: Option<&Payloads>,
     ) -> Vec<Option<Conclusion>> {
-        let mut resolution = None;
+        let constant = Resolution { coordinates: vec![Vec::new(); regions.len()], ..Resolution::default() };
+        let mut resolution = surveys.is_none().then_some(constant);
         let conclude_stage = |(index, stage): (usize, &Arc<dyn Algorithm>)| {
+            // A retry concludes only the stages that it has a guess for.
+            (surveys.is_some() || regions[0].0.stages[index].is_some()).then_some(())?;
             let (upstream, conclusion);
             upstream = resolution.take();
             let regions = regions
@@ -232,7 +241,7 @@ impl Pipeline {
         guesses: &[Guess],
     ) -> Result<Round, StageError> {
         let context = &self.get_context(parameters, inputs.iter().flatten().count() as u32);
-        let regions = self.reduce_regions(context, guesses, inputs);
+        let regions = self.reduce_regions(context, guesses, (inputs, None));
         let mut round = Round {
             summary_bytes: regions
                 .iter()
@@ -252,9 +261,19 @@ impl Pipeline {
                 round.conclusions.clone_from(&conclusions);
             }
             while let Some(Conclusion { verdict: Verdict::Retry(own), .. }) = &conclusions[index] {
-                let mut guess = self.build_guess(parameters, Some(&round), None);
-                guess.stages[index] = Some(own.clone());
-                let regions = self.reduce_regions(context, std::slice::from_ref(&guess), inputs);
+                let stages = self.map_stages(|other, stage| match other.cmp(&index) {
+                    Ordering::Less => None,
+                    Ordering::Equal => Some(own.clone()),
+                    Ordering::Greater => {
+                        stage.guess(context, conclusions[other].as_ref().map(|held| &held.state), None)
+                    }
+                });
+                let finished = round.estimates.last().filter(|_| index > 1);
+                let regions = self.reduce_regions(
+                    context,
+                    &[Guess { stages, has_forecast: false }],
+                    (inputs, finished),
+                );
                 round.retry_bytes = regions.iter().map(|(_, own)| count_bytes(own)).collect();
                 conclusions = self.conclude_stages(context, &regions, &round.estimates[0][0], None);
                 round.phase_count += 1;

@@ -204,7 +204,7 @@ fn a_free_resource_hits_and_an_infeasible_quota_names_its_devices() {
     assert_eq!(valley.count_phases(&inputs, 2.0 * compute_quota(&inputs, 1.0)), [0, 0]);
     let minimum = compute_quota(&inputs, 0.0);
     assert!(
-        valley.count_phases(&inputs, minimum * (1.0 + 4.0 * f64::EPSILON)).iter().all(|count| *count <= 2)
+        valley.count_phases(&inputs, minimum * (1.0 + 4.0 * f64::EPSILON)).iter().all(|count| *count <= 3)
     );
     for guess in [Guess::default(), valley.forecast_guess(None, &inputs, 0.9 * minimum)] {
         let error = valley.pipeline.run_round(&inputs, &[Some(0.9 * minimum)], &[guess]).unwrap_err();

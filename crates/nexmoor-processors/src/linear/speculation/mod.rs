@@ -19,7 +19,7 @@ use nexmoor_core::{Mesh, ZoneId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::direct::factors::Front;
+use super::direct::factors::{Front, list_pivot_columns};
 use super::encoding::Magnitude;
 use super::real::Real;
 use super::solver::{LinearSolve, decode_result};
@@ -27,6 +27,10 @@ use super::system::{find_region, get_zones};
 
 /// The share of the predicted smallest answer's tolerance that the rounding of the coefficients may take.
 const COEFFICIENT_SHARE: f64 = 0.12;
+
+/// With more rows on a region's boundary on average, three columns delay the summaries by more than a phase with one takes.
+/// journal/decisions/speculation.md has the measurement.
+const MAX_BOUNDARY_ROW_COUNT: usize = 40;
 
 /// The error that rounding may add to each coefficient of a region's boundary. Without one, the region selects it.
 type Precision = Option<Magnitude>;
@@ -60,7 +64,11 @@ impl<T: Real> LinearSolve<T> {
 }
 
 impl<T: Real> Speculation for LinearSolve<T> {
-    fn guess(&self, _: &Context<'_>, state: Option<&Payload>, _: Option<&Payload>) -> Option<Payload> {
+    fn guess(&self, context: &Context<'_>, state: Option<&Payload>, _: Option<&Payload>) -> Option<Payload> {
+        let (mesh, is_retry) = (context.mesh, context.contributor_count > 0);
+        // Each row above the regions is on about two boundaries.
+        let row_count = 2 * list_pivot_columns(&self.list_fronts(mesh, None)?).count();
+        (is_retry || row_count <= MAX_BOUNDARY_ROW_COUNT * mesh.get_regions().len()).then_some(())?;
         Some(wrap_value(&state.and_then(unwrap_value::<State>).unwrap_or_default().next_precision))
     }
 
@@ -87,6 +95,9 @@ impl<T: Real> Speculation for LinearSolve<T> {
                 terms.regions.iter().flatten().find_map(|(guess, _)| unwrap_value(guess)).flatten();
             (Verdict::Miss, State { next_precision, solution: None })
         });
+        // Once the upstream stage is done, a retry condenses its exact values with the precision that is now known.
+        let is_retried = verdict == Verdict::Miss && terms.upstream.is_some() && !terms.is_retry;
+        let verdict = if is_retried { Verdict::Retry(wrap_value(&state.next_precision)) } else { verdict };
         (Conclusion { verdict, state: wrap_value(&state) }, None)
     }
 
