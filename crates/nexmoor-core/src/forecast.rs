@@ -103,6 +103,8 @@ struct Exchange {
 pub(crate) struct Forecaster {
     /// At a collecting site: each device's latest reading of an earlier cycle, and its latest reading.
     readings: BTreeMap<NodeId, (Option<Reading>, Reading)>,
+    /// The devices whose latest record proves a fault, so that the round will exclude them.
+    faulty_nodes: BTreeSet<NodeId>,
     exchange: Exchange,
 }
 
@@ -114,7 +116,9 @@ impl Forecaster {
         let previous = held.and_then(
             |(previous, latest)| if is_current(environment, &latest) { previous } else { Some(latest) },
         );
-        let input = record.input.as_ref().filter(|_| !record.proves_fault(&environment.mesh));
+        self.faulty_nodes.remove(&record.node);
+        self.faulty_nodes.extend(record.proves_fault(&environment.mesh).then_some(record.node));
+        let input = record.input.as_ref().filter(|_| !self.faulty_nodes.contains(&record.node));
         self.readings.extend(input.map(|input| (record.node, (previous, input.reading.clone()))));
     }
 
@@ -166,8 +170,8 @@ impl Forecaster {
 
     fn forecast_shard(&self, runtime: &Runtime, shard: ZoneId) -> InputForecast {
         let environment = &runtime.environment;
-        let nodes =
-            environment.mesh.get_zone_nodes(shard).iter().filter(|node| !is_left_out(runtime, **node));
+        let nodes = environment.mesh.get_zone_nodes(shard).iter();
+        let nodes = nodes.filter(|node| !is_left_out(runtime, **node) && !self.faulty_nodes.contains(node));
         let inputs = nodes.map(|node| match self.readings.get(node) {
             Some((previous, latest)) if is_current(environment, latest) => (
                 *node,

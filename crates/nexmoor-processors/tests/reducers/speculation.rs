@@ -249,6 +249,33 @@ fn all_kinds_of_readings_and_demands_settle() {
 }
 
 #[test]
+fn a_quota_of_zero_takes_no_more_phases_than_without_speculation() {
+    let (valley, mut inputs) = (Valley::build_default(), sample_valley(12));
+    inputs.iter_mut().flatten().for_each(|input| input[2] = 0.0);
+    let phase_counts = valley.count_phases(&inputs, 0.0);
+    assert!(phase_counts.iter().all(|count| *count <= 2), "{phase_counts:?}");
+}
+
+#[test]
+fn long_boundaries_leave_the_solve_to_one_phase() {
+    let (inputs, mut aquifer) = (
+        Distribution::Valley.sample_inputs(&mut create_generator(13), 196),
+        Problem::build_aquifer(14, "direct"),
+    );
+    for row in 0..196 {
+        aquifer.matrix.add_entry(row, (row + 91) % 196, -0.5);
+    }
+    let valley = Valley::new(&build_level_workflow(QUADRATIC), aquifer);
+    let quota = compute_quota(&inputs, 0.5);
+    let round = valley.check_round(&inputs, quota, &[valley.forecast_guess(None, &inputs, quota)]);
+    let verdicts = [1, 2].map(|index| &round.conclusions[index].as_ref().unwrap().verdict);
+    assert!(
+        matches!((verdicts, round.phase_count), ([Verdict::Hit(_), Verdict::Retry(_)], 1)),
+        "{verdicts:?}"
+    );
+}
+
+#[test]
 fn heads_of_both_signs_keep_their_digits() {
     let (inputs, mut aquifer) = (sample_valley(6), Problem::build_aquifer(SIDE, "direct"));
     let quota = compute_quota(&inputs, 0.5);
@@ -268,7 +295,7 @@ fn a_guess_that_is_too_coarse_for_the_heads_costs_one_phase_once() {
     let quota = compute_quota(&table, 0.5);
     let mut round = valley.check_round(&table, quota, &[valley.forecast_guess(None, &table, quota)]);
     let mut inputs = table.clone();
-    inputs[55] = Some(vec![0.3, 1.0, 800.0, 800.0]);
+    inputs[22] = Some(vec![0.3, 1.0, 3000.0, 3000.0]);
     let quota = compute_quota(&inputs, 0.5);
     for expected_count in [1, 0] {
         round = valley.check_round(
@@ -276,7 +303,7 @@ fn a_guess_that_is_too_coarse_for_the_heads_costs_one_phase_once() {
             quota,
             &[valley.forecast_guess(Some((&inputs, &round)), &inputs, quota)],
         );
-        assert!(round.estimates[2][55].values[0] < 0.0);
+        assert!(round.estimates[2][22].values[0] < 0.0);
         assert_eq!(round.phase_count, expected_count);
     }
 }

@@ -52,6 +52,12 @@ impl Hint {
         Window { center, ends: self.ends, bracket: None, contributor_count }
     }
 
+    /// Returns the shortest interval that covers the window.
+    pub(super) fn cover_window(&self) -> Interval {
+        let Interval { center, radius } = Interval::from_ends([self.ends.0, self.ends.1]);
+        Interval::new_rounded(center, radius)
+    }
+
     /// Returns an interval around the center that covers the window.
     pub(super) fn to_interval(&self) -> Interval {
         let Window { center, ends: ShortPair(low, high), .. } = self.to_window(0);

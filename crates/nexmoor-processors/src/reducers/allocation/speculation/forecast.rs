@@ -19,8 +19,11 @@ use crate::reducers::allocation::sketch::Sketch;
 const DEVIATION_COUNT: f64 = 3.5;
 /// The assumed change of the levels in a shard without new inputs, in ramp widths, or relatively of its demands.
 const UNOBSERVED_CHANGE: f64 = 0.02;
-/// In a first round, this share of the devices is expected to get no input, with this standard deviation.
-const SILENT_SHARE: f64 = 0.01;
+/// In a first round, this share of the devices is expected to get no input that counts, with this standard deviation.
+const SILENT_SHARE: f64 = 0.015;
+const SILENT_DEVIATION: f64 = 0.006;
+/// The variance of the shares, per unit of that of their linear stand-ins, which no limit clamps.
+const CLAMPED_VARIANCE: f64 = 0.7;
 /// Covers the rounding of the levels' sum, and inputs that change again, in ramp widths.
 const REFERENCE_MARGIN: f64 = 5e-4;
 /// The floating-point operations that find a window in a sketch, for a simulated processor's time.
@@ -159,9 +162,10 @@ impl Forecast {
         let (sketch, count) = (self.sketch.filter(Sketch::is_finite)?, known_count + unknown_count);
         // The devices of an unknown shard differ from the mean together, by about a third of their range.
         let unknown_share = unknown_count / count / 3.0;
-        let silent_share = SILENT_SHARE.min(imputed_count / count / 2.0);
+        let silent_share = SILENT_DEVIATION.min(imputed_count / count / 2.0);
         let relative_variance = unknown_share * unknown_share + silent_share * silent_share;
-        let total_error = DEVIATION_COUNT * libm::sqrt(share_variance + relative_variance * quota * quota);
+        let total_error = DEVIATION_COUNT
+            * libm::sqrt(CLAMPED_VARIANCE * share_variance + relative_variance * quota * quota);
         let level_error = DEVIATION_COUNT
             * libm::sqrt(level_variance / (count * count) + unknown_share * unknown_share / 4.0);
         let reference = Interval::new_rounded(
@@ -169,7 +173,7 @@ impl Forecast {
             ramp_width * (level_error + REFERENCE_MARGIN + MIN_REFERENCE_MARGIN / count),
         );
         let sketch = sketch.scale_by(count / known_count);
-        let price = sketch.enclose_price((quota, total_error), cost.get_excess_sign(), count).to_interval();
+        let price = sketch.enclose_price((quota, total_error), cost.get_excess_sign(), count).cover_window();
         Some(GuessBox { reference, price })
     }
 }

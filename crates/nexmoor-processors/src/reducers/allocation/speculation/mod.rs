@@ -73,7 +73,7 @@ impl BreakpointSearch {
         total: Option<&MeshTotal<'_>>,
     ) -> Option<Verdict> {
         let tangent = total.and_then(|total| total.compute_tangent(quota));
-        if terms.is_retry {
+        if terms.is_retry || total.is_some_and(|total| !total.is_beyond_boxes(quota)) {
             let window =
                 total?.plan_window(context, quota, tangent.map(|tangent| tangent.estimate_price(quota)));
             return Some(Verdict::Resume(Some(window).to_payload()));

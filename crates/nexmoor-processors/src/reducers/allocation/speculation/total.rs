@@ -107,13 +107,29 @@ impl<'a> MeshTotal<'a> {
         Some(summary)
     }
 
+    /// Returns whether `quota` is certainly above the sum of the minimums, which has too few digits to decide a close one.
+    fn is_feasible(&self, quota: f64) -> bool {
+        (Ball::from(quota - ROOT_WINDOW * quota.abs()) - self.group.sum_minimums()).is_positive()
+    }
+
+    /// Returns whether another box may solve for `quota` where these have not, since it is their ends that have failed.
+    pub fn is_beyond_boxes(&self, quota: f64) -> bool {
+        let (root, [low, high]) = (self.estimate_root(quota), self.group.ends);
+        self.is_feasible(quota)
+            && (!self.group.is_exact() || (root - low).min(high - root) <= ROOT_WINDOW * high)
+    }
+
     /// Returns the solution, if the boxes contain it, and the point in each region's box at which its shares are.
     pub fn solve_exactly(&self, context: &Context<'_>, quota: f64) -> Option<(Solution, Option<Resolution>)> {
-        // The sum of the minimums has too few digits to decide a quota that is close to it.
-        let is_feasible =
-            (Ball::from(quota - ROOT_WINDOW * quota.abs()) - self.group.sum_minimums()).is_positive();
-        let (center, [low, high]) =
-            ((is_feasible && self.group.is_exact()).then(|| self.estimate_root(quota))?, self.group.ends);
+        let lowest = self.group.sum_minimums();
+        if lowest == quota.into() {
+            let totals = Totals { lowest, highest: f64::MAX.into() };
+            return Some((totals.solve_at_limits(context, quota).ok()??, None));
+        }
+        let (center, [low, high]) = (
+            (self.is_feasible(quota) && self.group.is_exact()).then(|| self.estimate_root(quota))?,
+            self.group.ends,
+        );
         let ends = ShortPair((center - ROOT_WINDOW * high).max(low), (center + ROOT_WINDOW * high).min(high));
         let window = Window { center, ends, bracket: None, contributor_count: context.contributor_count };
         let summary = self.summarize_window(&window, quota)?;

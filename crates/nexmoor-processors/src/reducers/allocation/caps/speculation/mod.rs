@@ -107,18 +107,24 @@ impl CappedSpeculation {
                 None,
             ));
         }
-        let is_solved = |(prices, total): (&PriceRange, &GroupTotal), optimal_total: Ball| {
-            // The highest price stands for a cap that equals the minimums, which takes their exact sum.
-            (prices.low < PriceRange::ALL.high || total.minimum.get_radius() == 0.0)
-                && total.ends[0] <= prices.low
-                && prices.high <= total.ends[1]
-                && is_accurate(context, optimal_total.get_value(), bound_share_error(total, *prices) / 4.0)
-        };
         let prices = totals.iter().all(GroupTotal::is_exact).then(|| solver.enclose_unrestricted_prices());
-        let optimal_total = solver.compute_optimal_total();
-        if let Some(prices) =
-            prices.filter(|prices| prices.iter().zip(&totals).all(|group| is_solved(group, optimal_total)))
-        {
+        let is_inside = |(prices, total): (&PriceRange, &GroupTotal)| {
+            total.ends[0] <= prices.low && prices.high <= total.ends[1]
+        };
+        if let Some(prices) = prices.filter(|prices| prices.iter().zip(&totals).all(is_inside)) {
+            let optimal_total = solver.compute_optimal_total();
+            // The highest price stands for a cap that equals the minimums, which takes their exact sum.
+            let is_proven = |(prices, total): (&PriceRange, &GroupTotal)| {
+                (prices.low < PriceRange::ALL.high || total.minimum.get_radius() == 0.0)
+                    && is_accurate(
+                        context,
+                        optimal_total.get_value(),
+                        bound_share_error(total, *prices) / 4.0,
+                    )
+            };
+            if !prices.iter().zip(&totals).all(is_proven) {
+                return Some((build_conclusion(Verdict::Miss, PriceTable::default()), None));
+            }
             let result: Solution = (PriceTable::default(), bound_largest_share(context, optimal_total));
             let conclusion =
                 build_conclusion(Verdict::Hit(result.to_payload()), PriceTable::from_ranges(tree, &prices));
