@@ -294,6 +294,7 @@ fn a_guess_that_is_too_coarse_for_the_heads_costs_one_phase_once() {
     let (valley, table) = (Valley::build_default(), sample_valley(7));
     let quota = compute_quota(&table, 0.5);
     let mut round = valley.check_round(&table, quota, &[valley.forecast_guess(None, &table, quota)]);
+    assert_eq!(round.phase_count, 0);
     let mut inputs = table.clone();
     inputs[22] = Some(vec![0.3, 1.0, 3000.0, 3000.0]);
     let quota = compute_quota(&inputs, 0.5);

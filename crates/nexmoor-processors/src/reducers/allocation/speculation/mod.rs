@@ -32,9 +32,10 @@ use super::sketch::Hint;
 use super::solution::exceeds_cap;
 use crate::reducers::Ball;
 
-/// A region lists this many devices, and one in [`LISTED_DIVISOR`] more.
+/// A region lists this many devices, and a share of its own. In the whole mesh that share is about [`LISTED_BUDGET`] devices.
 const BASE_LISTED_COUNT: usize = 16;
-const LISTED_DIVISOR: usize = 4;
+const LISTED_BUDGET: f64 = 1_000.0;
+const LISTED_SHARES: [f64; 2] = [0.15, 0.5];
 /// A region halves the box at most this often to respect its limit.
 const MAX_HALVING_COUNT: u8 = 6;
 /// The floating-point operations on balls for one device, for a simulated processor's time.
@@ -164,7 +165,9 @@ impl Speculation for BreakpointSearch {
         let devices = self.read_devices(context, members, |_| Some(0))?;
         let reductions = (0..=MAX_HALVING_COUNT)
             .map_while(|count| RegionTotal::from_devices(self, &[guess], count, &devices));
-        let max_count = BASE_LISTED_COUNT + devices.len() / LISTED_DIVISOR;
+        let share =
+            (LISTED_BUDGET / context.mesh.get_node_count() as f64).clamp(LISTED_SHARES[0], LISTED_SHARES[1]);
+        let max_count = BASE_LISTED_COUNT + (share * devices.len() as f64) as usize;
         let mut short = reductions.filter(|(total, _)| total.listing.0.len() <= max_count);
         short.find_map(|(total, expansion)| Some((total.encode_payload()?, Some(expansion))))
     }
