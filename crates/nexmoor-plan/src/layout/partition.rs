@@ -15,6 +15,8 @@ const MAX_CONNECTIVITY_VISITS: usize = 48;
 const TARGET_FILL: f64 = 0.8;
 /// A round waits for its largest region and shard, so their sizes count for more than those of other zones.
 const EVEN_IMBALANCE_SCALE: f64 = 0.25;
+/// A cut is a bottleneck if the mean cut between even parts has this many times as many edges.
+const BOTTLENECK_FACTOR: usize = 4;
 
 /// A connected set of devices.
 #[derive(Clone)]
@@ -138,6 +140,16 @@ impl Part {
         sides.into_iter().flat_map(|side| side.split_within(size_limit)).collect()
     }
 
+    /// Returns parts within `size_limit`, or else two sides that are split further: if those parts are more than
+    /// `max_count`, or if a bottleneck lies between the sides, which even parts would straddle.
+    fn split_level(self, size_limit: usize, max_count: usize) -> Vec<Self> {
+        let (parts, sides) = (self.clone().split_within(size_limit), self.clone().split(2));
+        let count_edges = |part: &Self| part.cut_graph.iterate_edges().count();
+        let count_cut = |parts: &[Self]| count_edges(&self) - parts.iter().map(count_edges).sum::<usize>();
+        let has_bottleneck = BOTTLENECK_FACTOR * count_cut(&sides) * (parts.len() - 1) <= count_cut(&parts);
+        if has_bottleneck || parts.len() > max_count { sides } else { parts }
+    }
+
     /// Returns the children of the part's zone, each with the most levels below it. A cell has none.
     fn split_zone(
         self,
@@ -149,10 +161,7 @@ impl Part {
         let (children, height) = match size_limits.iter().find(|limit| node_count > **limit) {
             Some(&limit) => {
                 match choose_fan_out(count_parts(node_count, limit), u32::MAX, settings.fan_out) {
-                    (1, _) => match self.clone().split_within(limit) {
-                        children if children.len() <= 2 * settings.fan_out => (children, u32::MAX),
-                        _ => (self.split(2), u32::MAX),
-                    },
+                    (1, _) => (self.split_level(limit, 2 * settings.fan_out), u32::MAX),
                     (_, child_count) => (self.split(child_count), u32::MAX),
                 }
             }
