@@ -99,7 +99,7 @@ pub enum Timer {
     ComputationStall,
     /// A round may suspend a reachable device.
     SuspensionGrace,
-    /// After an outage, a round may list devices as missing.
+    /// After an outage, a round may list devices as missing, or values as unknown.
     PartialRoundDelay,
     /// A waiting proposer probes the earlier ones.
     ProposerProbe,

@@ -145,6 +145,9 @@ impl Drafter {
         // Just after an outage, the missing devices are about to report, and one round can count them all.
         (proposal.get_header().is_none_or(|header| header.membership.missing.is_empty())
             || environment.poll_deadline(Timer::PartialRoundDelay, ranked_since + timeout))
+            // Likewise after an epoch, whose operator signs the values as soon as its log migration is known.
+            && (!proposal.operator_values.has_unknown_values()
+                || environment.poll_deadline(Timer::PartialRoundDelay, ranked_since + timeout / 2))
             && (!suspends_reachable || {
                 let end = *self.suspension_time.get_or_insert(environment.now + timeout / 2);
                 environment.poll_deadline(Timer::SuspensionGrace, end)
