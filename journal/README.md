@@ -18,6 +18,7 @@ The [manual](../README.md#documentation) describes the present.
 | What else used the radio during the binding round? | [binding-round-airtime](decisions/binding-round-airtime.md) |
 | How does the result reach the devices? | [outcomes](decisions/outcomes.md) |
 | What does the center do between the summaries and the decision? | [center](decisions/center.md), [proposer-state-machines](decisions/proposer-state-machines.md) |
+| How are certificates signed? | [aggregated-certificates](decisions/aggregated-certificates.md) |
 | What keeps traffic from feeding on itself? | [overload](decisions/overload.md) |
 | How does a long message cross many hops? | [pipelined-items](decisions/pipelined-items.md) |
 | How does the mesh recover from an outage? | [recovery](decisions/recovery.md) |

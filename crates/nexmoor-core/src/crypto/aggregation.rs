@@ -14,7 +14,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use super::{Digest, PublicKey};
 use crate::metering::{Work, record_work};
 
-/// The standard ciphersuite for keys whose secrets are known to exist.
+/// The standard ciphersuite for keys with a proof of possession, which their issue by the planner replaces.
 const CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// A compressed BLS public key. It is decompressed only for a verification.

@@ -184,6 +184,23 @@ async fn agents_of_8b27465_keep_their_values_under_the_stored_manifest_and_the_n
     assert_stored_values(&directory, list_clients(&agents)).await;
 }
 
+#[tokio::test]
+async fn agents_of_8b27465_aggregate_their_signatures_with_their_key_files_unchanged() {
+    let (_lock, directory) = copy_fixture("8b27465");
+    let agents = start_agents(&directory);
+    assert_stored_values(&directory, list_clients(&agents)).await;
+    directory.run_checked(
+        "plan district --out plan --set aggregate_signatures=true",
+        0,
+        "Manifest version 2",
+    );
+    directory.update_manifest("plan", &agents, 2).await;
+    assert_stored_values(&directory, list_clients(&agents)).await;
+    drop(agents);
+    let agents = start_agents(&directory);
+    assert_stored_values(&directory, list_clients(&agents)).await;
+}
+
 /// That mesh has replaced a device, lost V-8 in an epoch, and rotated its operator key.
 #[tokio::test]
 async fn a_rotated_mesh_of_8b27465_keeps_its_pending_input_its_archive_and_its_keys_and_reports_a_pending_quota()
