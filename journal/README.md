@@ -47,6 +47,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is congestion detected? | [link-congestion](decisions/link-congestion.md) |
 | How are timeouts and round times predicted? | [link-prediction](decisions/link-prediction.md) |
 | When does a link acknowledge under MAC retries? | [lazy-acknowledgments](decisions/lazy-acknowledgments.md) |
+| Who is asked to sign, and who repeats a request? | [calls-and-signers](decisions/calls-and-signers.md) |
 | How are hidden terminals handled? | [hidden-terminals](decisions/hidden-terminals.md) |
 | When does a route avoid a link? | [poor-links](decisions/poor-links.md) |
 
