@@ -28,4 +28,4 @@ Simulated on `ideal`, cycles 1 to 3 of two seeds took 11 to 38 s before, 6 to 8 
 A link that loses most frames at its planned delay is not avoided. At 85% loss, that mesh takes up to 34 s on `ideal` and 49 s on Wi-SUN, and a cycle can leave devices without a binding answer.
 It needs a loss estimate that excludes load and expires on an idle link.
 
-On those media the estimate is two round trips, or four times the planned delay, while the threshold allows about twice that delay plus the excess. On a chain, a faultless link of 600 ms was reported as poor, and one of 300 ms was not.
+Where frames collide the estimate is two round trips, or four times the planned delay. The threshold first allowed only about twice that delay plus the excess, so a faultless link of 600 ms on a chain was reported as poor. It now allows for both round trips.

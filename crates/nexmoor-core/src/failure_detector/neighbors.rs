@@ -172,9 +172,13 @@ impl Neighbors {
         let excess = environment.timing.get_hop_time(POOR_LINK_EXCESS_HOPS).max(MIN_POOR_LINK_EXCESS);
         let previous_mask = self.compute_poor_mask();
         for (index, neighbor) in self.0.iter_mut().enumerate() {
-            let planned =
-                Duration::from_micros(environment.mesh.get_neighbors(environment.node)[index].cost_us.into());
-            let delay = get_estimate(index).saturating_sub(planned * 2);
+            let (manifest, link) =
+                (environment.mesh.get_manifest(), environment.mesh.get_neighbors(environment.node)[index]);
+            // Where frames collide, the estimate has a second round trip.
+            let delay_us = (manifest.links[link.link_index as usize].delay_ms * 1e3) as u64;
+            let planned_us = u64::from(link.cost_us)
+                + delay_us * u64::from(manifest.radio.medium != crate::manifest::Medium::Ideal);
+            let delay = get_estimate(index).saturating_sub(Duration::from_micros(2 * planned_us));
             neighbor.has_poor_link = delay > if neighbor.has_poor_link { excess / 2 } else { excess };
             neighbor.has_good_link = delay < excess / 8;
         }

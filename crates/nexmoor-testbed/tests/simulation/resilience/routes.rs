@@ -119,8 +119,7 @@ fn a_poor_link_without_a_detour_cuts_nobody_off() {
 }
 
 #[test]
-#[should_panic(expected = "delay_ms 1000: the link is reported")]
-fn known_issue_a_slow_link_that_works_as_planned_is_reported_as_poor() {
+fn a_slow_link_that_works_as_planned_is_not_reported_as_poor() {
     for delay_ms in [100.0, 1000.0] {
         let mut scenario = create_scenario(24, (0..23).map(|node| (node, node + 1)));
         let radio = &mut scenario.deployment.radio;
