@@ -10,6 +10,8 @@ use crate::time::{Duration, Instant};
 const SAMPLE_COUNT: usize = 15;
 /// A lossy link yields few samples, so its delay is judged by this many.
 const RECENT_SAMPLE_COUNT: usize = 4;
+/// Under MAC retries, a burst of traffic delays every frame in the radio's queue. The samples of this long then count as one.
+const BURST_TIME: Duration = Duration::from_secs(10);
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 /// Covers the timer granularity of both drivers.
 const TIMER_MARGIN: Duration = Duration::from_millis(2);
@@ -28,8 +30,10 @@ pub(super) struct Estimator {
     samples: [Duration; SAMPLE_COUNT],
     sample_count: usize,
     round_trip_time: Duration,
-    /// The shortest of the latest [`RECENT_SAMPLE_COUNT`] samples.
-    min_round_trip_time: Duration,
+    /// The shortest sample of each of the latest bursts. The newest is first.
+    recent_samples: [Duration; RECENT_SAMPLE_COUNT],
+    /// When the latest burst ends, and the length of one.
+    burst: (Instant, Duration),
     jitter_margin: Duration,
     /// The mean time by which the peer's busy radio delays an acknowledgment, with that frame's airtime.
     ack_latency: Duration,
@@ -46,14 +50,18 @@ impl Estimator {
             samples: [Duration::ZERO; SAMPLE_COUNT],
             sample_count: 0,
             round_trip_time: Duration::ZERO,
-            min_round_trip_time: Duration::ZERO,
+            recent_samples: [config.expected_delay.saturating_mul(2); RECENT_SAMPLE_COUNT],
+            burst: (
+                Instant::default(),
+                if pacer.get_mac_retry_count() > 0 { BURST_TIME } else { Duration::ZERO },
+            ),
             jitter_margin: Duration::ZERO,
             ack_latency: ack_airtime,
             ack_airtime,
             loss: libm::powf(attempt_loss, f32::from(pacer.get_mac_retry_count()) + 1.0),
             loss_weight: PRIOR_LOSS_WEIGHT,
         };
-        estimator.record_round_trip(config.expected_delay.saturating_mul(2));
+        estimator.update_median(config.expected_delay.saturating_mul(2));
         estimator
     }
 
@@ -65,15 +73,21 @@ impl Estimator {
         self.loss
     }
 
-    pub fn record_round_trip(&mut self, sample: Duration) {
+    pub fn record_round_trip(&mut self, now: Instant, sample: Duration) {
+        if now >= self.burst.0 {
+            self.recent_samples.rotate_right(1);
+            (self.recent_samples[0], self.burst.0) = (MAX_ROUND_TRIP_TIME, now + self.burst.1);
+        }
+        self.recent_samples[0] = self.recent_samples[0].min(sample);
+        self.update_median(sample);
+    }
+
+    fn update_median(&mut self, sample: Duration) {
         self.samples[self.sample_count % SAMPLE_COUNT] = sample.min(MAX_ROUND_TRIP_TIME);
         self.sample_count += 1;
         if self.sample_count == SAMPLE_COUNT * 2 {
             self.sample_count = SAMPLE_COUNT;
         }
-        let recent_indexes = self.sample_count.saturating_sub(RECENT_SAMPLE_COUNT)..self.sample_count;
-        self.min_round_trip_time =
-            recent_indexes.map(|index| self.samples[index % SAMPLE_COUNT]).min().unwrap_or_default();
         let mut samples = self.samples;
         let samples = &mut samples[..self.sample_count.min(SAMPLE_COUNT)];
         let middle = (samples.len() - 1) / 2;
@@ -104,7 +118,7 @@ impl Estimator {
         // Where frames collide, a frame also waits for the previous one's round trip.
         let round_trip_count =
             if pacer.has_collisions() { 2.0 } else { 1.0 + 2.0 * self.loss.clamp(0.0, 1.0) };
-        self.min_round_trip_time.mul_f32(round_trip_count)
+        self.recent_samples.into_iter().min().unwrap_or_default().mul_f32(round_trip_count)
     }
 
     /// Returns the retransmission timeout from a frame's departure. Frames that tolerate a delayed
@@ -139,5 +153,26 @@ impl Estimator {
     pub fn compute_probe_limit(&self) -> u32 {
         let delivery = 1.0 - self.loss.clamp(0.08, 0.6);
         libm::ceilf(libm::logf(FALSE_ALARM_PROBABILITY) / libm::logf(1.0 - delivery * delivery)) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manifest::{Medium, Radio};
+
+    #[test]
+    fn under_mac_retries_only_a_lasting_delay_raises_the_delivery_time() {
+        let radio = Radio { medium: Medium::Hopping, mac_retry_count: 7, ..Radio::new(Some(150_000), 1200) };
+        let (pacer, expected_delay) = (Pacer::new(radio, &[0; 32], Instant(0)), Duration::from_millis(25));
+        let config = PeerConfig { public_key: [0; 32], expected_delay, expected_loss: 0.2, hidden_count: 0 };
+        let estimate_time_ms = |duration_s| {
+            let mut estimator = Estimator::new(&config, &pacer);
+            for time_s in 0..duration_s {
+                estimator.record_round_trip(Instant(0) + Duration::from_secs(time_s), Duration::from_secs(1));
+            }
+            estimator.estimate_delivery_time(&pacer).as_millis()
+        };
+        assert_eq!([30, 31].map(estimate_time_ms), [100, 2000]);
     }
 }
