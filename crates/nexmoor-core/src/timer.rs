@@ -181,7 +181,7 @@ pub enum Timer {
     RequestTimeout,
     /// A request for a certificate also goes to spare members.
     SignerHedge,
-    /// The traffic that has waited for the end of the binding round is sent.
+    /// The traffic that has waited for the end of the binding round, or of a burst, is sent.
     DeferredTraffic,
     /// A member fetches the decision of an outcome that it holds.
     DecisionFetch,

@@ -66,9 +66,10 @@ impl CollisionBackoff {
         self.pause_end = self.pause_end.max((!pause.is_zero()).then(|| now + pause));
     }
 
-    /// Shrinks the range of the next pause. It is not reset, since the other senders are still waiting.
+    /// Shrinks the range of the next pause. It is not reset, since the other senders are still waiting, and shrinks more slowly if they are many.
     pub fn record_ack(&mut self) {
-        self.contender_count = (u16::from(self.contender_count) * 7 / 10) as u8;
+        let is_crowded = usize::from(self.hidden_count) >= super::MAX_UNCROWDED_SENDER_COUNT;
+        self.contender_count = (u16::from(self.contender_count) * if is_crowded { 9 } else { 7 } / 10) as u8;
     }
 }
 
@@ -86,8 +87,8 @@ mod tests {
         };
         let mut backoff = CollisionBackoff::new(11);
         assert_eq!(measure_pauses_ds(&mut backoff), [4, 12, 28, 60, 108]);
-        (0..2).for_each(|_| backoff.record_ack());
-        assert_eq!(measure_pauses_ds(&mut backoff)[0], 100);
+        (0..9).for_each(|_| backoff.record_ack());
+        assert_eq!(measure_pauses_ds(&mut backoff)[0], 68);
         assert_eq!(measure_pauses_ds(&mut CollisionBackoff::new(0)), [0; 5]);
     }
 

@@ -5,14 +5,14 @@
 //! authenticated, so its effects on failovers are bounded. See `journal/decisions/metastable-failures.md`.
 
 use crate::Instant;
-use crate::manifest::Medium;
+use crate::manifest::{Medium, Radio};
 use crate::time::Duration;
 use crate::wire::Envelope;
 
 /// A shorter queue is an ordinary burst, whatever the timeouts.
 const MIN_QUEUEING_DELAY: Duration = Duration::from_secs(2);
 /// On `hopping`, a queue that is long for less time drains by itself, and a reaction only slows the recovery. On one
-/// shared channel, a burst feeds on its collisions. Without collisions, the reaction ends with the burst.
+/// shared channel, a burst feeds on its collisions, and under MAC retries it soon does. Without collisions, the reaction ends with the burst.
 const MIN_STANDING_TIME: Duration = Duration::from_secs(8);
 /// Where frames collide, a reply can wait this many times the reported delay: it crosses the queue twice, and short
 /// messages drain more slowly than their bytes predict. Elsewhere a radio drains at its full rate.
@@ -35,9 +35,13 @@ pub(crate) struct Congestion {
 }
 
 impl Congestion {
-    pub fn new(medium: Medium, max_allowance: Duration) -> Self {
+    pub fn new(Radio { medium, mac_retry_count, .. }: Radio, max_allowance: Duration) -> Self {
         let delay_factor = if medium == Medium::Ideal { 1 } else { COLLISION_DELAY_FACTOR };
-        let min_standing_time = if medium == Medium::Hopping { MIN_STANDING_TIME } else { Duration::ZERO };
+        let min_standing_time = match medium {
+            Medium::Hopping if mac_retry_count > 0 => MIN_STANDING_TIME / 4,
+            Medium::Hopping => MIN_STANDING_TIME,
+            _ => Duration::ZERO,
+        };
         Self {
             max_allowance,
             delay_factor,
@@ -91,11 +95,12 @@ impl Congestion {
 mod tests {
     use super::*;
 
+    const HOPPING: Radio = Radio { medium: Medium::Hopping, ..Radio::new(Some(150_000), 1200) };
     const SECOND: Duration = Duration::from_secs(1);
 
     #[test]
     fn only_a_queue_beyond_the_planned_delay_is_reported() {
-        let (mut congestion, now) = (Congestion::new(Medium::Hopping, SECOND * 60), Instant(0));
+        let (mut congestion, now) = (Congestion::new(HOPPING, SECOND * 60), Instant(0));
         congestion.record_own_queue(now, SECOND * 4, SECOND * 5);
         assert_eq!((congestion.add_own_delay(3), congestion.is_active(now)), (3, false));
         congestion.record_own_queue(now, SECOND * 6, SECOND * 5);
@@ -109,7 +114,7 @@ mod tests {
 
     #[test]
     fn separate_bursts_are_no_congestion() {
-        let mut congestion = Congestion::new(Medium::Hopping, SECOND * 60);
+        let mut congestion = Congestion::new(HOPPING, SECOND * 60);
         for elapsed_s in 0..60 {
             let now = Instant(0) + SECOND * elapsed_s;
             congestion.record_own_queue(now, SECOND * (7 - elapsed_s % 8), SECOND);
@@ -119,8 +124,7 @@ mod tests {
 
     #[test]
     fn a_feigned_delay_has_bounded_effects() {
-        let (mut congestion, now) =
-            (Congestion::new(Medium::Hopping, SECOND * 10), Instant(0) + SECOND * 1000);
+        let (mut congestion, now) = (Congestion::new(HOPPING, SECOND * 10), Instant(0) + SECOND * 1000);
         congestion.record_delay(now, Envelope::MAX_QUEUEING_DELAY_S);
         assert_eq!(congestion.get_allowance(now), SECOND * 10);
         assert!(!congestion.is_active(now + SECOND * 20));

@@ -22,6 +22,9 @@ fn a_healthy_mesh_repeats_no_aggregate() {
         let policy = &mut scenario.deployment.workflow.policy;
         (policy.input_window, policy.region_size) = (Duration::from_secs(20), region_size as _);
         scenario = scenario.set_parameter("quota", &[45.0]);
+        // The default method speculates, and then needs no phase.
+        let method = nexmoor_core::manifest::Setting::Text("bisection".into());
+        scenario.deployment.workflow.stages[1].settings.insert("method".into(), method);
         let options = SimulationOptions { counts_messages: true, ..SimulationOptions::new(1) };
         let mut simulation = Simulation::with_options(&scenario, options).unwrap();
         simulation.run_until(19.0);
