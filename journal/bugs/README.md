@@ -391,7 +391,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site (**open**)
 - [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
 - [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
-- [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record (**open**)
+- [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
 - [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
 - [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device (**open**)

@@ -1,10 +1,11 @@
-//! Probes the neighbors that lead a committee, while the binding round runs.
+//! Probes the neighbors that lead a committee, while the binding round runs or a record waits for another round.
 //!
 //! A link notices its peer's death only under traffic. A leader that has received all it needs gets none, and a source turns
 //! to the next member only once all links of that leader have failed. With the probes, those links fail at the same time.
 
 use crate::environment::CyclePosition;
 use crate::manifest::Radio;
+use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
@@ -38,6 +39,8 @@ pub(crate) struct LeaderWatch {
     /// The watched neighbors whose probes the links have yet to take.
     due_mask: u16,
     next_time: Instant,
+    /// When this device last handed a neighbor a record that waits for a round, unless an outcome has followed.
+    record_time: Option<Instant>,
 }
 
 impl LeaderWatch {
@@ -45,22 +48,30 @@ impl LeaderWatch {
         self.mask >> index & 1 == 1
     }
 
+    /// Notes that this device has handed a neighbor a record whose device will trust the receipt.
+    pub fn record_handover(&mut self, now: Instant) {
+        self.record_time = Some(now);
+    }
+
     /// Returns a bit for each link to probe now.
     pub fn take_due_mask(&mut self) -> u16 {
         core::mem::take(&mut self.due_mask)
     }
 
-    /// Watches the neighbors of `find_leaders` from shortly before the window's end until the round `is_complete` or has
-    /// taken `round_timeout`. Returns the time of the next call.
+    /// Watches the neighbors of `find_leaders` from shortly before the window's end until the binding round `is_complete`, and
+    /// from a handover until `outcome_time` follows it, each for at most `round_timeout`. Returns the time of the next call.
     pub fn advance_watch(
         &mut self,
         (now, position): (Instant, CyclePosition),
         [interval, round_timeout]: [Duration; 2],
-        is_complete: bool,
+        (is_complete, outcome_time): (bool, Instant),
         find_leaders: impl FnOnce() -> u16,
     ) -> Option<Instant> {
         let start = position.window.saturating_sub(interval * LEAD_INTERVAL_COUNT);
-        if is_complete || !(start..position.window + round_timeout).contains(&position.elapsed) {
+        self.record_time.take_if(|time| *time < outcome_time || now >= *time + round_timeout);
+        let is_scheduled =
+            !is_complete && (start..position.window + round_timeout).contains(&position.elapsed);
+        if !is_scheduled && self.record_time.is_none() {
             (self.mask, self.next_time) = (0, now);
             return (position.elapsed < start).then(|| now + (start - position.elapsed));
         }
@@ -84,8 +95,10 @@ fn compute_leader_mask(runtime: &Runtime) -> u16 {
     })
 }
 
-/// Has the links to the leaders probed until the binding round `is_complete` at this device.
-pub(crate) fn watch_leaders(runtime: &mut Runtime, is_complete: bool) {
+/// Has the links to the leaders probed while this device lacks the outcome that they work on.
+pub(crate) fn watch_leaders(runtime: &mut Runtime, outcomes: &Outcomes) {
+    let outcome_time = outcomes.get_latest().map_or(Instant(0), |view| view.arrival);
+    let progress = (outcomes.find_complete_cycle(runtime).is_some(), outcome_time);
     let (environment, mut watch) =
         (&runtime.environment, core::mem::take(&mut runtime.transport.forwarder.detector.watch));
     let times = [
@@ -93,7 +106,7 @@ pub(crate) fn watch_leaders(runtime: &mut Runtime, is_complete: bool) {
         environment.timing.get_round_timeout(),
     ];
     let now = (environment.now, environment.get_cycle_position());
-    if let Some(time) = watch.advance_watch(now, times, is_complete, || compute_leader_mask(runtime)) {
+    if let Some(time) = watch.advance_watch(now, times, progress, || compute_leader_mask(runtime)) {
         runtime.environment.poll_deadline(Timer::LeaderProbe, time);
     }
     runtime.transport.forwarder.detector.watch = watch;
@@ -105,14 +118,18 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// Returns the due probes and the next second to call, `time_s` into a cycle whose window ends at 20 s.
+    /// Returns the due probes and the next second to call, `time_s` into a cycle whose window ends at 20 s, with an
+    /// outcome at 100 s.
     fn advance_watch(watch: &mut LeaderWatch, time_s: f64, is_complete: bool) -> (u16, Option<u64>) {
         let (elapsed, window) = (Duration::from_secs_f64(time_s), SECOND * 20);
         let position =
             CyclePosition { cycle: 0, elapsed, is_in_window: elapsed < window, window, period: SECOND * 300 };
-        let time =
-            watch
-                .advance_watch((Instant(0) + elapsed, position), [SECOND, SECOND * 30], is_complete, || 0b10);
+        let time = watch.advance_watch(
+            (Instant(0) + elapsed, position),
+            [SECOND, SECOND * 30],
+            (is_complete, Instant(0) + SECOND * 100),
+            || 0b10,
+        );
         (watch.take_due_mask(), time.map(|time| (time - Instant(0)).as_secs()))
     }
 
@@ -123,6 +140,18 @@ mod tests {
         assert_eq!(steps, [(0, Some(17)), (0b10, Some(18)), (0, Some(18)), (0b10, Some(19))]);
         assert_eq!([0, 1].map(|index| watch.is_watched(index)), [false, true]);
         assert_eq!((advance_watch(&mut watch, 19.0, true), watch.is_watched(1)), ((0, None), false));
+    }
+
+    #[test]
+    fn a_handover_after_the_latest_outcome_starts_a_watch_of_one_round_timeout() {
+        for (handover_s, expected_masks) in [(99, [0, 0]), (101, [0b10, 0])] {
+            let mut watch = LeaderWatch::default();
+            watch.record_handover(Instant(0) + SECOND * handover_s);
+            assert_eq!(
+                [110.0, 131.0].map(|time_s| advance_watch(&mut watch, time_s, true).0),
+                expected_masks
+            );
+        }
     }
 
     #[test]

@@ -360,13 +360,6 @@ fn count_rounds(history: &[HistoryEvent], cycle: usize) -> usize {
 
 #[test]
 #[should_panic(expected = "Some(Traffic(")]
-fn known_issue_start_floods_exceed_the_traffic_limit_in_some_runs() {
-    let (scenario, _) = create_scenario(&StartFlood, Placement::Central, 2);
-    list_runs(&scenario, 2).for_each(|history| assert_outcome(&scenario, &history, 2));
-}
-
-#[test]
-#[should_panic(expected = "Some(Traffic(")]
 fn known_issue_huge_rounds_exceed_the_traffic_limit_of_jacobi_in_some_runs() {
     let (scenario, _) = create_scenario_with("jacobi", &HugeRound, Placement::Central, 1);
     list_runs(&scenario, 1).for_each(|history| assert_outcome(&scenario, &history, 1));

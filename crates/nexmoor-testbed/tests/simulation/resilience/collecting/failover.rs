@@ -62,8 +62,7 @@ fn a_restarted_leader_asks_for_the_reading_that_it_had_confirmed() {
 }
 
 #[test]
-#[should_panic(expected = "the reading settled only after")]
-fn known_issue_a_reading_waits_for_a_round_timeout_if_its_leader_dies_after_the_receipt() {
+fn a_reading_waits_for_no_round_timeout_if_its_leader_dies_after_the_receipt() {
     let [time_s, timeout_s] = measure_recovery(Medium::Hopping, 150, 1, [2.0, PERIOD_S]);
     assert!(time_s < timeout_s, "the reading settled only after {time_s} s");
 }
