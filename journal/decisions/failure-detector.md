@@ -32,6 +32,7 @@ In the test `a_leader_that_keeps_pausing_costs_little_more_than_a_dead_one`, the
 **Too many watchers.** A mast with 13 neighbors that do not hear each other was probed by all of them in every second, and its cycles stayed over 30 s. The idle time now grows with the square of the leader's neighbors beyond seven.
 
 **Other rounds.** A leader that dies after its receipt used to cost a round timeout. With the evidence alone, the reading was in time on 9 of 12 radio streams, and with a watch by the neighbor that handed over the record on 11.
+The rest were deaths of the region's leader after it had confirmed a shard batch. That now starts a watch too, and any neighbor that loses a leader gathers the evidence, so the successor has it: 16 of 16.
 
 ## The probe limit
 

@@ -20,7 +20,7 @@ pub(crate) use self::leader_monitor::LeaderMonitor;
 pub(crate) use self::link_state::LinkState;
 use self::neighbors::Neighbors;
 use self::watch::LeaderWatch;
-pub(crate) use self::watch::{compute_idle_time, watch_leaders};
+pub(crate) use self::watch::{compute_idle_time, compute_leader_mask, watch_leaders};
 use crate::NodeId;
 use crate::environment::Environment;
 use crate::manifest::{Committee, Sites};

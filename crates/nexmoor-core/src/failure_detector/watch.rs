@@ -44,11 +44,7 @@ pub(crate) struct LeaderWatch {
 }
 
 impl LeaderWatch {
-    pub fn is_watched(&self, index: usize) -> bool {
-        self.mask >> index & 1 == 1
-    }
-
-    /// Notes that this device has handed a neighbor a record whose device will trust the receipt.
+    /// Notes that this device has handed a neighbor a record or a shard batch, whose sender will trust the receipt.
     pub fn record_handover(&mut self, now: Instant) {
         self.record_time = Some(now);
     }
@@ -85,7 +81,7 @@ impl LeaderWatch {
 
 /// Returns a bit for each neighbor that leads a committee which a round without failures needs: a collecting site, one of a
 /// region's first two sites, or the first root.
-fn compute_leader_mask(runtime: &Runtime) -> u16 {
+pub(crate) fn compute_leader_mask(runtime: &Runtime) -> u16 {
     let configuration = runtime.get_configuration();
     let sites = configuration.regions.iter().flat_map(|sites| sites.0.iter().take(2));
     let committees = sites.chain(configuration.collecting_sites.values()).chain(configuration.roots.first());
@@ -138,8 +134,7 @@ mod tests {
         let mut watch = LeaderWatch::default();
         let steps = [5.0, 17.0, 17.5, 18.0].map(|time_s| advance_watch(&mut watch, time_s, false));
         assert_eq!(steps, [(0, Some(17)), (0b10, Some(18)), (0, Some(18)), (0b10, Some(19))]);
-        assert_eq!([0, 1].map(|index| watch.is_watched(index)), [false, true]);
-        assert_eq!((advance_watch(&mut watch, 19.0, true), watch.is_watched(1)), ((0, None), false));
+        assert_eq!(advance_watch(&mut watch, 19.0, true), (0, None));
     }
 
     #[test]
