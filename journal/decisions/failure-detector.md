@@ -66,3 +66,17 @@ A leader now asks the members first that are still within four hops. In seed 1, 
 ## Not built
 
 **A leader that two neighbors have lost counts as degraded.** The last of a leader's links fails about 3 s after the second, so that would save those seconds. But two false alarms at a busy leader are not independent, and a needless change of the leader costs over 10 s.
+
+## Result
+
+The same measurement with all of the above, on a cycle of 22.2 s:
+
+| killed | added, s |
+| --- | --- |
+| a shard's leader; its signer | 2.5; 1.3 |
+| a signer of the first site; the leader and a signer of the second | 1.9; 1.8 and 5.1 |
+| the leader of a region's first site | 12.9 |
+| the proposer | 14.1 |
+| a root member that also relays | 17.2 |
+
+So the goal is met for five of eight. In the last case, the links of the dead device failed in two steps of about 6 s, since only the first had traffic. Testing the other links after two unanswered probes, and not after five, would save about 2.5 s of that.
