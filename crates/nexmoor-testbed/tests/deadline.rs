@@ -1,4 +1,4 @@
-//! The known misses of the 30 s promise. Each test is expected to fail on its time alone, and by a wide margin.
+//! The 30 s promise and its known misses. Each `known_issue` test is expected to fail on its time alone, and by a wide margin.
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
@@ -71,11 +71,9 @@ fn known_issue_jacobi_on_a_stiff_aquifer_misses_the_deadline() {
     });
 }
 
-/// With one reading in each window, this mesh meets the deadline. See `journal/bugs/rounds/streaming_regression.md`.
+/// See `journal/bugs/rounds/streaming_regression.md`.
 #[test]
-#[should_panic(expected = "the deadline is missed with Streaming")]
-fn known_issue_streaming_sensors_on_a_slow_radio_miss_the_deadline() {
-    // Any change of the protocol shifts the seeds that fail.
+fn streaming_sensors_on_a_slow_radio_meet_the_deadline() {
     for (kind, seed) in
         [(Kind::Valley, 103)].into_iter().chain((103..111).map(|seed| (Kind::Streaming, seed)))
     {
@@ -136,8 +134,7 @@ fn known_issue_a_dead_link_within_the_root_misses_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "the deadline is missed")]
-fn known_issue_a_new_epoch_of_1000_devices_misses_the_deadline() {
+fn a_new_epoch_of_1000_devices_meets_the_deadline() {
     let mut scenario = generate_scenario(&create_options(1000)).unwrap();
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_until(50.0);

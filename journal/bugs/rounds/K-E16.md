@@ -12,4 +12,4 @@
 **Wait or airtime?** Airtime. In a trace of the epoch on 1,000 devices, the members' reports are sent for 16 s, the succession's decision takes 10 s, the roll call 10 s, and the round 11 s. The same run takes 16 s on the `unlimited` radio.
 The devices repeat about 3,500 records before the succession is decided. What those repetitions cost was not measured.
 
-**Test.** `known_issue_a_new_epoch_of_1000_devices_misses_the_deadline`. No fix was attempted.
+**Test.** With shards and [aggregated certificates](../../decisions/aggregated-certificates.md), the epoch of 1,000 devices settles within 30 s on five of five radio streams: `a_new_epoch_of_1000_devices_meets_the_deadline`. The switch of 4,000 was not measured again.

@@ -23,4 +23,6 @@ On ed73462, with all of these changes, the three seeds have 95.5%, 96.7% and 100
 
 In the one late cycle that we traced, an extra round was released 17 s before the cycle began. One leader then got 884 fetches of an outcome in 85 s, its batch was not certified, and its region was carried. `hopping` was not traced. Neither fix ran on real agents with these loads.
 
-Smaller meshes are late too. With 1,000 devices, seeds 101 to 103 have 67%, 100% and 93% on time, and one cycle takes 243 s. With 200 devices at 50 kbit/s, the second cycle takes minutes or does not settle, against 23 s with one reading in each window (`known_issue_streaming_sensors_on_a_slow_radio_miss_the_deadline`). Neither was traced.
+Smaller meshes are late too. With 1,000 devices, seeds 101 to 103 have 67%, 100% and 93% on time, and one cycle takes 243 s. With 200 devices at 50 kbit/s, the second cycle takes minutes or does not settle, against 23 s with one reading in each window (`streaming_sensors_on_a_slow_radio_meet_the_deadline`). Neither was traced.
+
+With shards and [aggregated certificates](../../decisions/aggregated-certificates.md), the 200 devices meet the deadline in all eight seeds, on five of five radio streams. The larger meshes were not measured again.
