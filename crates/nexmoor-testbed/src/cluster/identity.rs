@@ -10,13 +10,27 @@ use crate::scenario::Scenario;
 
 /// Returns the hash of the scenario and of the options that define the run.
 pub(super) fn compute_identity(scenario: &Scenario, options: &ClusterOptions) -> String {
+    hash_workflow(scenario, options, &scenario.deployment.workflow)
+}
+
+/// Returns the hash of a run that resumes under `stored`. A default `region_size` takes the stored value, since the
+/// default differs between releases.
+pub(super) fn compute_resumed_identity(
+    scenario: &Scenario,
+    options: &ClusterOptions,
+    stored: &Manifest,
+) -> String {
+    let mut workflow = scenario.deployment.workflow.clone();
+    if workflow.policy.region_size == Policy::default().region_size {
+        workflow.policy.region_size = stored.workflow.policy.region_size;
+    }
+    hash_workflow(scenario, options, &workflow)
+}
+
+fn hash_workflow(scenario: &Scenario, options: &ClusterOptions, workflow: &Workflow) -> String {
     let reading_times_s: Vec<_> = scenario.readings.iter().map(|row| row.at_s).collect();
-    hash_run(
-        scenario,
-        options,
-        &scenario.deployment.links,
-        &(scenario.deployment.radio, &scenario.deployment.workflow, reading_times_s),
-    )
+    let fields = (scenario.deployment.radio, workflow, reading_times_s);
+    hash_run(scenario, options, &scenario.deployment.links, &fields)
 }
 
 /// Returns the hash as in format version 1 of `cluster.json`, which covers the fields of manifest format version 1.

@@ -9,7 +9,7 @@ use nexmoor_core::crypto::SigningKey;
 use nexmoor_plan::{KeySource, build_plan};
 
 use super::addresses::Ports;
-use super::identity::{compute_identity, compute_identity_v1};
+use super::identity::{compute_identity, compute_identity_v1, compute_resumed_identity};
 use super::work_directory::WorkDirectory;
 use super::{ClusterError, ClusterOptions, get_unix_time_s};
 use crate::scenario::Scenario;
@@ -36,7 +36,7 @@ pub(super) fn prepare_run(
             DeviceDirectory::new(&directory.path).read_manifest(operator_key.verifying_key().as_bytes())?;
         let identity = match format_version {
             1 => compute_identity_v1(scenario, options, &manifest),
-            _ => identity,
+            _ => compute_resumed_identity(scenario, options, &manifest),
         };
         if state.identity != identity {
             return Err(ClusterError::Invalid(format!(
