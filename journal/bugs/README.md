@@ -14,6 +14,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [client_reuses_closed_connection](clients/client_reuses_closed_connection.md): The Rust client's first call after a restart of the agent fails
 - [expired_subscriptions_block_new_one](clients/expired_subscriptions_block_new_one.md): Expired subscriptions blocked a new one
 - [half_close_gets_no_reply](clients/half_close_gets_no_reply.md): A client that half-closes gets no reply (**open**)
+- [half_close_reports_shutdown](clients/half_close_reports_shutdown.md): A half-closed connection was told that the agent is shutting down
 - [input_read_as_submission_time](clients/input_read_as_submission_time.md): A simulation read an input field as the submission time
 - [long_window_refuses_clients](clients/long_window_refuses_clients.md): An input window of an hour made the clients fail
 - [nested_value_breaks_python_subscriber](clients/nested_value_breaks_python_subscriber.md): A neighbor's nested value raised `RecursionError`

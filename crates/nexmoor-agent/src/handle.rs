@@ -36,12 +36,16 @@ impl AgentHandle {
         let (sender, receiver) = oneshot::channel();
         let client = CURRENT_CLIENT.try_with(ClientMonitor::clone).ok();
         let command = Box::new(move |driver: &mut Driver| {
-            if !client.is_some_and(|client| client.is_closed()) {
-                drop(sender.send(function(driver)));
-            }
+            let is_abandoned = client.is_some_and(|client| client.is_closed());
+            drop(sender.send((!is_abandoned).then(|| function(driver))));
         });
         self.commands.send(command).await.map_err(|_| Stopping)?;
-        receiver.await.map_err(|_| Stopping)
+        if let Some(result) = receiver.await.map_err(|_| Stopping)? {
+            return Ok(result);
+        }
+        // An abandoned request gets no reply: the server drops this future with the connection.
+        self.clone().wait_for_shutdown().await;
+        Err(Stopping)
     }
 
     /// Waits for an event that this handle has not seen. Any number of events cost one wakeup and no memory.
