@@ -13,7 +13,6 @@ use crate::clock::{poll_time_check, refuse_time};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::{find_expired_cycle, rank_batch};
-use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::{BatchClock, Table};
 use crate::wire::{
@@ -102,49 +101,33 @@ impl Batches {
         sender: NodeId,
         packed: &Arc<PackedShardBatch>,
     ) -> Result<Arc<AttestedChunk>, Verdict> {
-        let site = self.find_collecting_site(runtime, packed.header.shard, sender)?;
-        self.chunks.insert_attested(
-            &runtime.environment,
-            (&site, sender),
-            packed,
-            runtime.find_decided_table(self.region).map(|table| &**table),
-        )
-    }
-
-    pub fn handle_reference(
-        &mut self,
-        runtime: &Runtime,
-        (shard, sender): (ZoneId, NodeId),
-        bytes: &[u8],
-    ) -> Result<(), Verdict> {
-        self.find_collecting_site(runtime, shard, sender)?;
-        let reference = Reference::decode(&runtime.environment.mesh, shard, bytes).ok_or(Verdict::Garbled)?;
-        self.chunks.insert_reference((shard, sender), reference);
-        Ok(())
-    }
-
-    /// Returns the collecting site of `shard` if `sender` is a member of it or of a storing site.
-    fn find_collecting_site(
-        &self,
-        runtime: &Runtime,
-        shard: ZoneId,
-        sender: NodeId,
-    ) -> Result<Committee, Verdict> {
         let configuration = runtime.get_configuration();
-        let site = configuration.collecting_sites.get(&shard).ok_or(Verdict::Done)?;
-        let is_member = site.contains(sender)
-            || configuration.get_sites(&runtime.environment.mesh, self.region).contains(sender);
-        // The sender may be a new member.
-        is_member.then(|| site.clone()).ok_or(Verdict::Deferred)
+        let site = configuration.collecting_sites.get(&packed.header.shard).ok_or(Verdict::Done)?;
+        if !site.contains(sender)
+            && !configuration.get_sites(&runtime.environment.mesh, self.region).contains(sender)
+        {
+            // The sender may be a new member.
+            return Err(Verdict::Deferred);
+        }
+        let table = runtime.find_decided_table(self.region).map(|table| &**table);
+        self.chunks.insert_attested(&runtime.environment, (site, sender), packed, table)
+    }
+
+    /// Returns the shard batches of this round and cycle.
+    pub(super) fn list_shard_batches(&self, runtime: &Runtime) -> impl Iterator<Item = &Arc<AttestedChunk>> {
+        self.chunks.list_attested(runtime.environment.get_cycle_start())
     }
 
     /// Returns the shard batch or the reference with `id`.
     pub fn find_shard_item(&self, runtime: &Runtime, id: ChunkId) -> Option<Item> {
-        self.chunks.find_item(
-            &runtime.environment.mesh,
-            id,
-            runtime.find_decided_table(self.region).map(|table| &**table),
-        )
+        let (mesh, table) = (&runtime.environment.mesh, runtime.find_decided_table(self.region)?);
+        let find_reference = |shard: &ZoneId| {
+            Some(Reference::from_table(mesh, *shard, table))
+                .filter(|reference| reference.id == Some(id))
+                .map(|reference| reference.build_reply(mesh, *shard))
+        };
+        let batch = self.chunks.find_attested(id).map(|chunk| chunk.build_item(mesh, Some(table), false));
+        batch.or_else(|| mesh.get_region_shards(self.region).iter().find_map(find_reference))
     }
 
     /// Returns the certified batch that has `digest`, or whose table has it.

@@ -16,7 +16,7 @@ use crate::wire::{
     Certificate, Certified, ChunkId, ChunkSelection, Dependency, Item, PackedShardBatch, Record, RecordChunk,
     ShardBatch, Signed, Statement, Threshold, pack_records, unpack_records,
 };
-use crate::{Mesh, NodeId, Round, ZoneId};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The signed records in one chunk, which then fills about one frame.
 pub(super) const CHUNK_SIZE: usize = 10;
@@ -24,9 +24,6 @@ pub(super) const CHUNK_SIZE: usize = 10;
 const MAX_RECORD_BYTES: usize = crate::link::MAX_MESSAGE_BYTES / (CHUNK_SIZE + 1);
 /// The records that are kept from one sender, for each device of the zone.
 const MAX_RECORDS_PER_DEVICE: usize = 4;
-
-/// The references that are kept from one sender for each shard, since several of its batches may be on their way.
-const MAX_REFERENCE_COUNT: usize = 3;
 
 /// Returns how many of the latest records from one sender a signer keeps for a zone of `node_count` devices.
 pub(super) fn compute_record_capacity(node_count: usize) -> usize {
@@ -52,28 +49,38 @@ pub(crate) struct AttestedChunk {
     pub batch: Certified<ShardBatch>,
     /// The collecting site that has signed it.
     pub site: Committee,
-    /// The form in which it is passed on.
-    pub packed: Arc<PackedShardBatch>,
-}
-
-fn pack_batch(mesh: &Mesh, batch: &Certified<ShardBatch>, reference: &Reference) -> Arc<PackedShardBatch> {
-    let nodes = mesh.get_zone_nodes(batch.header.shard);
-    Arc::new(PackedShardBatch {
-        header: batch.header.clone(),
-        reference: reference.id,
-        records: pack_records(&batch.records, nodes, count_input_fields(mesh), &reference.records),
-        signatures: batch.to_certificate().signatures.clone(),
-    })
 }
 
 impl AttestedChunk {
-    /// Packs `batch` against `reference`, which its receivers hold or fetch.
-    pub fn new(mesh: &Mesh, batch: Certified<ShardBatch>, site: Committee, reference: &Reference) -> Self {
-        Self { digest: batch.get_digest(mesh), packed: pack_batch(mesh, &batch, reference), batch, site }
-    }
-
     pub fn get_id(&self) -> ChunkId {
         self.digest.to_prefix()
+    }
+
+    /// Returns the batch packed against `reference`. A storing member leads with it if it `is_offer`.
+    pub fn pack_batch(&self, mesh: &Mesh, reference: &Reference, is_offer: bool) -> Item {
+        let ShardBatch { header, records } = &*self.batch;
+        let records = pack_records(
+            records,
+            mesh.get_zone_nodes(header.shard),
+            count_input_fields(mesh),
+            &reference.records,
+        );
+        let signatures = self.batch.to_certificate().signatures.clone();
+        Item::ShardBatch {
+            batch: Arc::new(PackedShardBatch {
+                header: header.clone(),
+                reference: reference.id,
+                records,
+                signatures,
+            }),
+            is_offer,
+        }
+    }
+
+    /// Returns the batch packed against the decided `table`, if that is held.
+    pub fn build_item(&self, mesh: &Mesh, table: Option<&Table>, is_offer: bool) -> Item {
+        let reference = table.map(|table| Reference::from_table(mesh, self.batch.header.shard, table));
+        self.pack_batch(mesh, &reference.unwrap_or_default(), is_offer)
     }
 }
 
@@ -101,31 +108,22 @@ impl Chunk {
         self.list_records().count().max(1)
     }
 
-    /// Returns the reply to a fetch. `round` is that of [`Item::Records`], and `table` is the decided one. A signer that
-    /// has missed a shard's batches holds only that.
+    /// Returns the reply to a fetch. `round` is that of [`Item::Records`], and `table` is the decided one.
     pub fn build_reply(&self, mesh: &Mesh, round: Option<Round>, table: Option<&Table>) -> Item {
         match self {
             Self::Signed(chunk) => Item::Records(round, chunk.clone()),
-            Self::Attested(chunk) => {
-                let reference =
-                    table.map(|table| Reference::from_table(mesh, chunk.batch.header.shard, table));
-                Item::ShardBatch {
-                    batch: pack_batch(mesh, &chunk.batch, &reference.unwrap_or_default()),
-                    is_offer: false,
-                }
-            }
+            Self::Attested(chunk) => chunk.build_item(mesh, table, false),
         }
     }
 }
 
-/// A chunk with its id and the round in which it has arrived.
-type HeldChunk = (ChunkId, Chunk, Round);
+/// A chunk with its id, and the round and the time at which it has arrived.
+type HeldChunk = (ChunkId, Chunk, (Round, Instant));
 
 /// The latest chunks of each zone and sender, oldest first.
 #[derive(Default)]
 pub(crate) struct ChunkStore {
     chunks: BTreeMap<(ZoneId, NodeId), VecDeque<HeldChunk>>,
-    references: BTreeMap<(ZoneId, NodeId), VecDeque<Arc<Reference>>>,
     round: Round,
 }
 
@@ -133,41 +131,38 @@ impl ChunkStore {
     /// Drops the chunks from before the previous round, whose batch may have missed its decision.
     pub fn start_round(&mut self, round: Round) {
         let previous = core::mem::replace(&mut self.round, round);
-        self.chunks.values_mut().for_each(|held| held.retain(|(_, _, round)| *round >= previous));
+        self.chunks.values_mut().for_each(|held| held.retain(|(_, _, (round, _))| *round >= previous));
     }
 
     fn find_chunk(&self, id: ChunkId) -> Option<&Chunk> {
         self.chunks.values().flatten().find(|(other, ..)| *other == id).map(|(_, chunk, _)| chunk)
     }
 
-    fn find_reference(&self, id: ChunkId) -> Option<(ZoneId, &Arc<Reference>)> {
-        let held = self
-            .references
-            .iter()
-            .flat_map(|((shard, _), held)| held.iter().map(|reference| (*shard, reference)));
-        held.into_iter().find(|(_, reference)| reference.id == Some(id))
+    pub fn find_attested(&self, id: ChunkId) -> Option<&Arc<AttestedChunk>> {
+        if let Chunk::Attested(chunk) = self.find_chunk(id)? { Some(chunk) } else { None }
     }
 
-    /// Returns the shard batch or the reference with `id`.
-    pub fn find_item(&self, mesh: &Mesh, id: ChunkId, table: Option<&Table>) -> Option<Item> {
-        let chunk = self.find_chunk(id).filter(|chunk| matches!(chunk, Chunk::Attested(_)));
-        let reference =
-            || self.find_reference(id).map(|(shard, reference)| reference.build_reply(mesh, shard));
-        chunk.map(|chunk| chunk.build_reply(mesh, None, table)).or_else(reference)
-    }
-
-    pub fn insert_reference(&mut self, (shard, sender): (ZoneId, NodeId), reference: Arc<Reference>) {
-        let held = self.references.entry((shard, sender)).or_default();
-        held.retain(|other| other.id != reference.id);
-        held.push_front(reference);
-        held.truncate(MAX_REFERENCE_COUNT);
+    /// Returns the shard batches that have arrived in this round, and since `start`.
+    pub fn list_attested(&self, start: Instant) -> impl Iterator<Item = &Arc<AttestedChunk>> {
+        let recent = self
+            .chunks
+            .values()
+            .flatten()
+            .filter(move |(_, _, (round, time))| *round == self.round && *time >= start);
+        recent.filter_map(|(_, chunk, _)| if let Chunk::Attested(chunk) = chunk { Some(chunk) } else { None })
     }
 
     /// Stores `chunk` as the newest of `sender`, even if it is sent again.
-    fn insert_chunk(&mut self, mesh: &Mesh, (zone, sender): (ZoneId, NodeId), id: ChunkId, chunk: Chunk) {
+    fn insert_chunk(
+        &mut self,
+        Environment { mesh, now, .. }: &Environment,
+        (zone, sender): (ZoneId, NodeId),
+        id: ChunkId,
+        chunk: Chunk,
+    ) {
         let held = self.chunks.entry((zone, sender)).or_default();
         held.retain(|(other, ..)| *other != id);
-        held.push_back((id, chunk, self.round));
+        held.push_back((id, chunk, (self.round, *now)));
         let capacity = compute_record_capacity(mesh.get_zone_nodes(zone).len());
         while held.iter().map(|(_, chunk, _)| chunk.get_weight()).sum::<usize>() > capacity {
             held.pop_front();
@@ -194,7 +189,7 @@ impl ChunkStore {
             }
             None => return Verdict::Garbled,
         };
-        self.insert_chunk(&environment.mesh, (zone, leader), id, chunk);
+        self.insert_chunk(environment, (zone, leader), id, chunk);
         Verdict::Done
     }
 
@@ -207,14 +202,13 @@ impl ChunkStore {
         table: Option<&Table>,
     ) -> Result<Arc<AttestedChunk>, Verdict> {
         let (mesh, shard) = (&environment.mesh, packed.header.shard);
-        let find_reference = |id| {
-            let held = self.find_reference(id).map(|(_, reference)| reference.clone());
-            let reference = held.or_else(|| Some(Reference::from_table(mesh, shard, table?)));
-            reference
-                .filter(|reference| reference.id == Some(id))
-                .ok_or_else(|| Verdict::Lacking(Vec::from([Dependency::Records(id)])))
-        };
-        let reference = packed.reference.map(find_reference).transpose()?.unwrap_or_default();
+        let reference = table
+            .filter(|_| packed.reference.is_some())
+            .map(|table| Reference::from_table(mesh, shard, table));
+        let reference =
+            Some(reference.unwrap_or_default()).filter(|reference| reference.id == packed.reference);
+        let reference = reference
+            .ok_or_else(|| Verdict::Lacking(Vec::from([Dependency::Records(packed.compute_id())])))?;
         let records = unpack_records(
             &packed.records,
             mesh.get_zone_nodes(shard),
@@ -229,16 +223,10 @@ impl ChunkStore {
                 let certificate = Arc::new(Certificate { content, signatures: packed.signatures.clone() });
                 let batch =
                     environment.verify_certificate(&Threshold::for_region_value(mesh, site), &certificate);
-                Arc::new(AttestedChunk {
-                    digest,
-                    batch: batch.ok_or(Verdict::Garbled)?,
-                    site: site.clone(),
-                    packed: packed.clone(),
-                })
+                Arc::new(AttestedChunk { digest, batch: batch.ok_or(Verdict::Garbled)?, site: site.clone() })
             }
         };
-        self.insert_chunk(mesh, (shard, sender), chunk.get_id(), Chunk::Attested(chunk.clone()));
-        self.insert_reference((shard, sender), reference.add_records(mesh, &chunk.batch.records));
+        self.insert_chunk(environment, (shard, sender), chunk.get_id(), Chunk::Attested(chunk.clone()));
         Ok(chunk)
     }
 

@@ -1,5 +1,5 @@
-//! The entries that a shard's batches have produced, against which its collecting leader packs the next batch. They usually
-//! equal the decided table's, so a storing member that has missed those batches builds the same reference from that table.
+//! A shard's entries in the decided table, against which its batches are packed. Every storing member builds them from that
+//! table. The collecting leader predicts them from its earlier batches, and fetches them if a poll names others.
 //!
 //! A reference only shortens the encoding. It is named by its hash and needs no certificate, since the signatures of a
 //! batch cover the unpacked records.
@@ -25,8 +25,14 @@ pub(crate) struct Reference {
     pub records: Vec<Record>,
 }
 
-/// Returns the record that repeats an entry.
-fn build_record(node: NodeId, record_version: RecordVersion, input: Option<Input>, accused: u16) -> Record {
+/// Returns the record that repeats an entry. It leaves out the input's date, which a site may have corrected.
+fn build_record(
+    node: NodeId,
+    record_version: RecordVersion,
+    mut input: Option<Input>,
+    accused: u16,
+) -> Record {
+    input.iter_mut().for_each(|input| input.reading.submitted_s = 0);
     Record { node, record_version, input, accused, is_input_current: true, ..Record::default() }
 }
 
@@ -47,8 +53,8 @@ impl Reference {
     }
 
     /// Returns the reference that follows this one after a batch of `records`. A faulty one leaves its entry's input.
-    pub fn add_records(&self, mesh: &Mesh, records: &[Record]) -> Arc<Self> {
-        let added = records.iter().map(|record| {
+    pub fn add_records<'a>(&self, mesh: &Mesh, records: impl IntoIterator<Item = &'a Record>) -> Arc<Self> {
+        let added = records.into_iter().map(|record| {
             let held = self.records.iter().find(|held| held.node == record.node);
             let input = if record.proves_fault(mesh) {
                 held.and_then(|held| held.input.clone())

@@ -80,6 +80,7 @@ impl SiteMember {
         packed: &Arc<PackedShardBatch>,
         is_offer: bool,
     ) -> Verdict {
+        self.tables.is_urgent = true;
         let chunk = match self.batches.handle_shard_batch(runtime, source, packed) {
             Ok(chunk) => chunk,
             Err(verdict) => return verdict,
@@ -90,7 +91,6 @@ impl SiteMember {
                 .get_sites(&runtime.environment.mesh, self.region)
                 .contains(runtime.environment.node)
         {
-            self.tables.is_urgent = true;
             self.leader.handle_shard_batch(runtime, &self.batches, &chunk, source);
             runtime.send_confirmation(source, chunk.digest, ConfirmationStatus::Done);
         }

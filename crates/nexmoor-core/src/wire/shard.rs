@@ -6,7 +6,7 @@ use core::mem::take;
 use serde::{Deserialize, Serialize};
 
 use super::packed_rows::{pack_rows, unpack_rows};
-use crate::crypto::encode_value;
+use crate::crypto::{Digest, encode_value};
 use crate::table::{decode_boot, decode_real, encode_boot, encode_real};
 use crate::wire::{ChunkId, Input, NodeSet, Reading, Record, Signatures, Statement};
 use crate::{NodeId, Round, ZoneId};
@@ -29,6 +29,8 @@ pub struct ShardPoll {
     pub held: NodeSet,
     /// The devices that are polled and not waited for, such as the absent and the excluded ones.
     pub optional: NodeSet,
+    /// The [`PackedShardBatch::reference`] that the storing sites hold.
+    pub reference: Option<ChunkId>,
 }
 
 /// What a collecting leader states about its batch. The signers do not check it, since it affects only when rounds run.
@@ -60,12 +62,19 @@ impl Statement for ShardBatch {
 pub struct PackedShardBatch {
     /// [`ShardBatch::header`].
     pub header: ShardHeader,
-    /// The hash of the shard's earlier records, against which these are packed.
+    /// The hash of the shard's decided entries, if the records are packed against those.
     pub reference: Option<ChunkId>,
     /// The result of [`pack_records`].
     pub records: Vec<u8>,
     /// The signatures on the digest of the [`ShardBatch`].
     pub signatures: Signatures,
+}
+
+impl PackedShardBatch {
+    /// Returns the id by which a member that lacks the reference asks for the batch without one.
+    pub fn compute_id(&self) -> ChunkId {
+        Digest::compute("packed shard batch", self).to_prefix()
+    }
 }
 
 /// Replaces each boot in `record` by its difference from `boot`, and the checksum by its difference from the right one.
@@ -197,7 +206,6 @@ pub fn unpack_records(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::crypto::Digest;
     use crate::wire::{Boot, RecordVersion};
 
     const NODE_COUNT: u32 = 62;

@@ -38,11 +38,17 @@ pub(super) struct DraftSender {
     next_report: Instant,
 }
 
-/// Returns the members that may summarize a batch of `leader`, in the order in which they are asked.
-fn list_summarizers(sites: &Sites, leader: NodeId) -> Vec<NodeId> {
+/// Returns the members that may summarize a batch of `leader`, in the order in which they are asked. With `has_followers`, the
+/// first member's successor is of its own site, which holds the table.
+fn list_summarizers(sites: &Sites, leader: NodeId, has_followers: bool) -> Vec<NodeId> {
     let is_eligible =
         |member: &NodeId| sites.find_index(leader).is_some_and(|index| sites.may_summarize(*member, index));
-    sites.list_computing_members().into_iter().filter(is_eligible).collect()
+    let mut members = Vec::from_iter(sites.list_computing_members().into_iter().filter(is_eligible));
+    let site = members.first().and_then(|first| sites.find_site(*first)).filter(|_| has_followers);
+    members.sort_by_key(|member| {
+        site.is_some_and(|site| !site.members.iter().take(2).any(|other| other == member))
+    });
+    members
 }
 
 impl DraftSender {
@@ -73,7 +79,7 @@ impl DraftSender {
         {
             return Vec::new();
         }
-        let summarizer = find_leader(list_summarizers(sites, node))
+        let summarizer = find_leader(list_summarizers(sites, node, true))
             .and_then(|leader| Some((leader, sites.find_site(leader)?)));
         summarizer.map_or_else(Vec::new, |(leader, site)| {
             runtime.list_first_signers(&Threshold::for_region_value(mesh, site), leader)
@@ -206,7 +212,7 @@ impl DraftSender {
             digest,
             || RequestBody::Offer { round: batch.round, region },
             |item| {
-                let mut members = list_summarizers(sites, node);
+                let mut members = list_summarizers(sites, node, !self.followers.is_empty());
                 members.sort_by_key(|member| *member != previous.unwrap_or(node));
                 let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
                 let policy =

@@ -13,6 +13,7 @@ use crate::log::poll_times::{
     compute_lead, compute_remaining_time, get_grace_limit, get_shard_grace, polls_provisional,
 };
 use crate::log::rank::{find_ended_cycle, is_current_full_poll};
+use crate::log::references::Reference;
 use crate::time::Duration;
 use crate::wire::{Record, ShardHeader, ShardPoll};
 use crate::{Instant, NodeId, ZoneId};
@@ -179,7 +180,9 @@ impl FullPoll {
         let nodes = context.get_mesh().get_zone_nodes(shard).iter().copied();
         let held = nodes.clone().filter(|node| self.has_final_record(context, intake, *node)).collect();
         let optional = nodes.filter(|node| !is_expected(context, intake, *node)).collect();
-        ShardPoll { round: context.get_round(), shard, cycle: self.cycle, held, optional }
+        let reference =
+            context.base.and_then(|base| Reference::from_table(context.get_mesh(), shard, base).id);
+        ShardPoll { round: context.get_round(), shard, cycle: self.cycle, held, optional, reference }
     }
 
     pub fn handle_shard_header(&mut self, context: &Context<'_>, header: &ShardHeader) {

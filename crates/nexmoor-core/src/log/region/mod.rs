@@ -57,6 +57,8 @@ pub(crate) struct RegionLeader {
     sender: DraftSender,
     /// [`Context::transit_time`], with the round and the cycle in which it was measured.
     transit_time: (Duration, Option<(Round, u64)>),
+    /// Whether this member was the first that can lead in the previous pass.
+    was_first: bool,
     /// When this member first led in this boot.
     takeover_time: Option<Instant>,
 }
@@ -64,7 +66,14 @@ pub(crate) struct RegionLeader {
 impl RegionLeader {
     pub fn new(region: ZoneId) -> Self {
         let (collector, transit_time) = Default::default();
-        Self { region, collector, sender: DraftSender::new(region), transit_time, takeover_time: None }
+        Self {
+            region,
+            collector,
+            sender: DraftSender::new(region),
+            transit_time,
+            was_first: false,
+            takeover_time: None,
+        }
     }
 
     /// Runs one `step` of the collector, and carries out its actions.
@@ -99,9 +108,7 @@ impl RegionLeader {
             Action::Forward { leader, record, needs_reply, is_for_recipient } => {
                 let item = match record {
                     VerifiedRecord::Signed(record) => Item::Record { record, needs_reply, is_for_recipient },
-                    VerifiedRecord::Attested(chunk, _) => {
-                        Item::ShardBatch { batch: chunk.packed.clone(), is_offer: true }
-                    }
+                    VerifiedRecord::Attested(chunk, _) => self.build_shard_item(runtime, &chunk, true),
                 };
                 runtime.send_item(Audience::Any, &[leader], &item);
             }
@@ -210,13 +217,36 @@ impl RegionLeader {
             )
         });
         self.end_polls(runtime, answered);
-        self.sender.send_operand(runtime, &Item::ShardBatch { batch: chunk.packed.clone(), is_offer: false });
+        self.sender.send_operand(runtime, &self.build_shard_item(runtime, chunk, false));
+    }
+
+    fn build_shard_item(&self, runtime: &Runtime, chunk: &AttestedChunk, is_offer: bool) -> Item {
+        chunk.build_item(
+            &runtime.environment.mesh,
+            runtime.find_decided_table(self.region).map(|table| &**table),
+            is_offer,
+        )
+    }
+
+    /// Takes the shard batches that this member has received as a signer of the previous leader.
+    fn adopt_shard_batches(&mut self, runtime: &mut Runtime, batches: &Batches) {
+        let chunks = Vec::from_iter(batches.list_shard_batches(runtime).cloned());
+        self.run_collector(runtime, batches, |collector, context, actions| {
+            chunks.iter().for_each(|chunk| collector.handle_shard_batch(context, chunk, false, actions))
+        });
     }
 
     /// Starts a full poll that covers the window of `cycle`, and returns whether there is one.
     pub fn handle_collect(&mut self, runtime: &mut Runtime, batches: &Batches, cycle: Option<u64>) -> bool {
         self.measure_transit_time(runtime);
-        self.run_collector(runtime, batches, |collector, context, _| collector.handle_collect(context, cycle))
+        let is_new = self.collector.get_full_poll().is_none();
+        let has_poll = self.run_collector(runtime, batches, |collector, context, _| {
+            collector.handle_collect(context, cycle)
+        });
+        if is_new && self.collector.get_full_poll().is_some_and(|poll| poll.count_shards() > 0) {
+            self.adopt_shard_batches(runtime, batches);
+        }
+        has_poll
     }
 
     /// Asks for a round that runs every stage again.
@@ -282,6 +312,9 @@ impl RegionLeader {
             });
         if !is_member {
             return;
+        }
+        if !core::mem::replace(&mut self.was_first, is_first) && is_first {
+            self.adopt_shard_batches(runtime, batches);
         }
         if is_first {
             self.announce_takeover(runtime);

@@ -16,8 +16,8 @@ use crate::log::references::Reference;
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{
-    ChunkId, ChunkSelection, InputAge, NodeSet, Record, RecordChunk, RequestBody, RoundTrigger, ShardBatch,
-    ShardHeader, ShardPoll, Signed, pack_records,
+    ChunkId, ChunkSelection, InputAge, Item, NodeSet, Record, RecordChunk, RequestBody, RoundTrigger,
+    ShardBatch, ShardHeader, ShardPoll, Signed, pack_records,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -61,14 +61,16 @@ pub(super) struct Draft {
     pub chunks: Vec<(ChunkId, Chunk)>,
     pub selection: ChunkSelection,
     pub close_time: Instant,
+    /// What it is packed against. Outside a poll, the storing sites' table is unknown.
+    reference: Arc<Reference>,
 }
 
 /// A certified batch that no storing member has confirmed.
 pub(super) struct Unconfirmed {
     pub draft: Arc<Draft>,
-    pub chunk: Arc<AttestedChunk>,
-    /// What `chunk` is packed against.
-    pub reference: Arc<Reference>,
+    pub chunk: AttestedChunk,
+    /// Its packed form.
+    pub item: Item,
 }
 
 /// The latest poll of a storing site.
@@ -82,6 +84,9 @@ pub(super) struct Poll {
     repetition_time: Instant,
     /// The devices that have not answered it, whether it waits for them or not.
     pub unheard: BTreeSet<NodeId>,
+    /// What its batches are packed against, and the id of the right reference while that is being fetched.
+    reference: Arc<Reference>,
+    lacking_reference: Option<ChunkId>,
 }
 
 /// The records that the latest batch lacks.
@@ -117,7 +122,8 @@ pub(super) struct ShardCollector {
     poll: Option<Poll>,
     pending: Option<Pending>,
     passed: BTreeMap<NodeId, Passed>,
-    reference: Arc<Reference>,
+    /// The reference once every certified batch is decided.
+    predicted: Arc<Reference>,
     receipts: Receipts,
 }
 
@@ -128,7 +134,7 @@ fn answers_poll(context: &Context<'_>, record: &Record, round: Round) -> bool {
 
 impl ShardCollector {
     pub fn new(shard: ZoneId) -> Self {
-        let (pool, aggregator, unconfirmed, passed, reference, receipts) = Default::default();
+        let (pool, aggregator, unconfirmed, passed, predicted, receipts) = Default::default();
         Self {
             shard,
             pool,
@@ -138,7 +144,7 @@ impl ShardCollector {
             poll: None,
             pending: None,
             passed,
-            reference,
+            predicted,
             receipts,
         }
     }
@@ -150,10 +156,6 @@ impl ShardCollector {
 
     pub fn get_unconfirmed(&self) -> &[Unconfirmed] {
         &self.unconfirmed
-    }
-
-    pub fn get_reference(&self) -> &Reference {
-        &self.reference
     }
 
     /// Returns the poll that no batch has ended.
@@ -249,17 +251,18 @@ impl ShardCollector {
     }
 
     /// Starts the poll with `id`, unless that is a repetition. If it only replaces one for the same round, as after a change
-    /// of the storing leader, the records that have answered that one go into the next batch again.
+    /// of the storing leader, the records that have answered that one go into the next batch again. Returns the id of the reference
+    /// if that has to be fetched.
     pub fn handle_poll(
         &mut self,
         context: &Context<'_>,
         (id, author): (Digest, NodeId),
         request: &ShardPoll,
         times: PollTimes,
-    ) {
-        let ShardPoll { round, cycle, held, optional, .. } = request;
+    ) -> Option<ChunkId> {
+        let ShardPoll { round, cycle, held, optional, reference: reference_id, .. } = request;
         if self.poll.as_ref().is_some_and(|poll| poll.id == id) {
-            return;
+            return None;
         }
         let answers = |record: &Record| answers_poll(context, record, *round);
         let unconfirmed = self.unconfirmed.iter().flat_map(|unconfirmed| &unconfirmed.draft.batch.records);
@@ -279,16 +282,50 @@ impl ShardCollector {
         let awaited = unheard.iter().copied().filter(|node| !optional.contains(*node)).collect();
         let PollTimes { earliest_end, deadline, overdue_time: repetition_time, .. } = times;
         self.aggregator.handle_event(Event::Opened(Gather { awaited, earliest_end, deadline }));
-        self.poll = Some(Poll { id, author, round: *round, cycle: *cycle, times, repetition_time, unheard });
+        let references = self.poll.iter().map(|poll| &poll.reference).chain([&self.predicted]);
+        let reference = references.into_iter().find(|reference| reference.id == *reference_id).cloned();
+        let (lacking_reference, reference) =
+            (reference_id.filter(|_| reference.is_none()), reference.unwrap_or_default());
+        self.poll = Some(Poll {
+            id,
+            author,
+            round: *round,
+            cycle: *cycle,
+            times,
+            repetition_time,
+            unheard,
+            reference,
+            lacking_reference,
+        });
+        lacking_reference
+    }
+
+    /// Returns the id of the reference that the storing sites probably hold.
+    pub fn predict_reference(&self) -> Option<ChunkId> {
+        self.predicted.id
+    }
+
+    /// Takes a fetched `reference`, if the poll lacks that.
+    pub fn handle_reference(&mut self, mesh: &Mesh, reference: Arc<Reference>) {
+        let Some(poll) = self
+            .poll
+            .as_mut()
+            .filter(|poll| poll.lacking_reference.is_some_and(|id| reference.id == Some(id)))
+        else {
+            return;
+        };
+        let passed = self.passed.values().filter(|passed| passed.poll == Some((poll.round, poll.cycle)));
+        self.predicted = reference.add_records(mesh, passed.map(|passed| &passed.signed.content));
+        (poll.reference, poll.lacking_reference) = (reference, None);
     }
 
     /// Follows a batch that this member has signed for another leader, so that it can pack the next one if it takes over.
     pub fn follow_batch(&mut self, mesh: &Mesh, records: &[Record]) {
-        self.reference = self.reference.add_records(mesh, records);
+        self.predicted = self.predicted.add_records(mesh, records);
     }
 
-    /// Takes the certified draft, which is packed against [`Self::get_reference`].
-    pub fn handle_certificate(&mut self, mesh: &Mesh, chunk: Arc<AttestedChunk>) {
+    /// Takes the certified draft.
+    pub fn handle_certificate(&mut self, mesh: &Mesh, chunk: AttestedChunk) {
         let State::Certifying(draft) = self.aggregator.get_state() else { return };
         let (close_time, poll) = (draft.close_time, self.poll.as_ref().map(|poll| (poll.round, poll.cycle)));
         let versions = BTreeMap::from_iter(
@@ -304,9 +341,9 @@ impl ShardCollector {
             });
             self.passed.insert(signed.content.node, Passed { signed, close_time, poll, is_repeated });
         }
-        let next = self.reference.add_records(mesh, &chunk.batch.records);
-        let reference = core::mem::replace(&mut self.reference, next);
-        self.unconfirmed.push(Unconfirmed { draft: draft.clone(), chunk, reference });
+        self.predicted = self.predicted.add_records(mesh, &chunk.batch.records);
+        let item = chunk.pack_batch(mesh, &draft.reference, true);
+        self.unconfirmed.push(Unconfirmed { draft: draft.clone(), chunk, item });
         self.aggregator.handle_event(Event::Certified);
     }
 
@@ -369,7 +406,8 @@ impl ShardCollector {
         self.unsent_since.take_if(|_| is_flushing || has_sent);
         if let Some(pending) = self.pending.as_mut().filter(|_| has_sent) {
             let records = Vec::from_iter(self.pool.list_records().cloned());
-            let bytes = pack_records(&records, context.nodes, context.field_count, &self.reference.records);
+            let reference = self.poll.as_ref().map_or(&[][..], |poll| &poll.reference.records);
+            let bytes = pack_records(&records, context.nodes, context.field_count, reference);
             pending.is_large = bytes.len() > MAX_HELD_BYTES;
         }
     }
@@ -384,10 +422,11 @@ impl ShardCollector {
             };
             poll.unheard.iter().copied().filter(|node| !is_awaited(node)).collect()
         });
+        let reference = self.get_open_poll().map(|poll| poll.reference.clone()).unwrap_or_default();
         let header = ShardHeader { shard: self.shard, leader: context.node, waived };
         let batch = ShardBatch { header, records: self.pool.list_records().cloned().collect() };
         let (chunks, selection) = self.pool.select_chunks();
-        let draft = Arc::new(Draft { batch, chunks, selection, close_time: context.now });
+        let draft = Arc::new(Draft { batch, chunks, selection, close_time: context.now, reference });
         self.aggregator.handle_event(Event::Closed { draft, ends_gather });
     }
 

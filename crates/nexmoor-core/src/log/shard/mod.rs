@@ -11,7 +11,7 @@ use self::collector::{Action, Context, Draft, ShardCollector, Unconfirmed};
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
 use super::poll_times::{PollTimes, compute_lead, get_shard_grace, polls_provisional};
-use super::references::count_input_fields;
+use super::references::{Reference, count_input_fields};
 use crate::crypto::Digest;
 use crate::manifest::Committee;
 use crate::rpc::{OutboundRequest, Topic};
@@ -162,13 +162,22 @@ impl ShardMember {
             });
         if !is_refused {
             let times = PollTimes::new(&runtime.environment, request.cycle, self.transit_time);
-            self.run_collector(runtime, |collector, context| {
+            let lacking = self.run_collector(runtime, |collector, context| {
                 collector.handle_poll(context, (header.statement, header.author), request, times)
+            });
+            lacking.into_iter().for_each(|id| {
+                runtime.send_reply(header.author, &Item::Fetch(Vec::from([Dependency::Records(id)])))
             });
         }
         let status = if is_refused { ConfirmationStatus::Unable } else { ConfirmationStatus::Working };
         runtime.send_confirmation(header.author, header.statement, status);
         Verdict::Done
+    }
+
+    pub fn handle_reference(&mut self, mesh: &Mesh, bytes: &[u8]) {
+        Reference::decode(mesh, self.shard, bytes)
+            .into_iter()
+            .for_each(|reference| self.collector.handle_reference(mesh, reference));
     }
 
     /// Votes for the batch of the records in `selection`.
@@ -197,16 +206,16 @@ impl ShardMember {
         Verdict::Done
     }
 
-    /// Returns a chunk of the draft, or the reference of the oldest unconfirmed batch. That of a later one would let it
-    /// end the poll before the earlier records have arrived.
+    /// Returns a chunk of the draft, or an unconfirmed batch without the reference that its recipient lacks.
     pub fn find_item(&self, mesh: &Mesh, dependency: Dependency) -> Option<Item> {
         let Dependency::Records(id) = dependency else { return None };
         let mut chunks = self.collector.get_uncertified_draft().into_iter().flat_map(|draft| &draft.chunks);
         let signed =
             chunks.find(|(other, _)| *other == id).map(|(_, chunk)| chunk.build_reply(mesh, None, None));
-        let oldest =
-            self.collector.get_unconfirmed().first().filter(|oldest| oldest.reference.id == Some(id));
-        signed.or_else(|| Some(oldest?.reference.build_reply(mesh, self.shard)))
+        let is_named = |held: &&Unconfirmed| matches!(&held.item, Item::ShardBatch { batch, .. } if batch.compute_id() == id);
+        signed.or_else(|| {
+            Some(self.collector.get_unconfirmed().iter().find(is_named)?.chunk.build_item(mesh, None, true))
+        })
     }
 
     /// Reminds the devices that the open poll has not heard.
@@ -232,8 +241,8 @@ impl ShardMember {
             || RequestBody::SignShardBatch { header: batch.header.clone(), selection: selection.clone() };
         if let Some(batch) = runtime.poll_certificate(topic, threshold, batch, build_body) {
             self.latest_signers = batch.to_certificate().signatures.list_signers();
-            let chunk = AttestedChunk::new(&mesh, batch, self.site.clone(), self.collector.get_reference());
-            self.collector.handle_certificate(&mesh, Arc::new(chunk));
+            let chunk = AttestedChunk { digest: batch.get_digest(&mesh), batch, site: self.site.clone() };
+            self.collector.handle_certificate(&mesh, chunk);
             runtime.environment.request_pass();
         } else if !self.can_certify(runtime)
             || runtime.rpc.get_call(topic).is_some_and(|call| call.is_stuck())
@@ -245,12 +254,9 @@ impl ShardMember {
     /// Sends each certified batch until a storing member confirms it, or its cycle has ended.
     fn deliver_batches(&mut self, runtime: &mut Runtime) {
         let mut finished = Vec::new();
-        for Unconfirmed { draft, chunk, .. } in self.collector.get_unconfirmed() {
-            let (parents, item) = (
-                list_parents(runtime, self.shard),
-                Item::ShardBatch { batch: chunk.packed.clone(), is_offer: true },
-            );
-            let build_request = || OutboundRequest::new(Audience::Any, parents, item);
+        for Unconfirmed { draft, chunk, item } in self.collector.get_unconfirmed() {
+            let parents = list_parents(runtime, self.shard);
+            let build_request = || OutboundRequest::new(Audience::Any, parents, item.clone());
             if find_expired_cycle(&runtime.environment, draft.close_time).is_some()
                 || runtime
                     .rpc
@@ -300,6 +306,7 @@ impl ShardMember {
             cycle: Some(position.cycle),
             held: self.collector.list_passed(runtime.environment.get_cycle_start()),
             optional: [absent, excluded, suspended].into_iter().flat_map(NodeSet::iter).collect(),
+            reference: self.collector.predict_reference(),
         };
         let key = (Digest::compute("scheduled shard poll", &position.cycle), runtime.environment.node);
         self.run_collector(runtime, |collector, context| {

@@ -100,7 +100,7 @@ fn a_shard_without_a_batch_is_carried_and_its_devices_turn_to_the_storing_site()
 }
 
 #[test]
-fn a_restarted_storing_site_fetches_the_reference_of_a_batch() {
+fn a_storing_site_that_restarts_before_the_window_unpacks_the_batches() {
     let mut simulation = start_settled_mesh(&create_shards());
     let members = simulation.get_mesh().get_first_configuration().regions[0].0[0].members.clone();
     simulation.run_until(PERIOD_S - 2.0);

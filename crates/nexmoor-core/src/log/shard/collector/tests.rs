@@ -4,7 +4,7 @@ use super::*;
 use crate::crypto::Signature;
 use crate::environment::Environment;
 use crate::manifest::Committee;
-use crate::wire::{Boot, Certified, Input, Reading, RecordVersion, Signatures};
+use crate::wire::{Boot, Certified, Input, Reading, RecordVersion, Signatures, Statement};
 
 const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 const SECOND_US: u64 = 1_000_000;
@@ -56,9 +56,16 @@ impl Fixture {
     fn start_poll(&mut self, time_s: u64, serial: u8, held: &[u32]) {
         let (held, optional) =
             (held.iter().copied().map(NodeId).collect(), [NodeId(3)].into_iter().collect());
-        let request = ShardPoll { round: Round(9), shard: ZoneId::ROOT, cycle: Some(0), held, optional };
+        let request = ShardPoll {
+            round: Round(9),
+            shard: ZoneId::ROOT,
+            cycle: Some(0),
+            held,
+            optional,
+            reference: None,
+        };
         let key = (Digest([serial; 20]), NODES[4]);
-        self.run_step(time_s, |collector, context| collector.handle_poll(context, key, &request, TIMES));
+        self.run_step(time_s, |collector, context| _ = collector.handle_poll(context, key, &request, TIMES));
     }
 
     fn send_record(&mut self, time_s: u64, content: Record) -> bool {
@@ -75,9 +82,12 @@ impl Fixture {
         self.run_step(time_s, ShardCollector::poll_actions);
         let batch = self.collector.get_uncertified_draft()?.batch.clone();
         let certified = Certified::from_votes(batch.clone(), Signatures::default());
-        let chunk =
-            AttestedChunk::new(&self.mesh, certified, Committee::default(), self.collector.get_reference());
-        self.collector.handle_certificate(&self.mesh, Arc::new(chunk));
+        let chunk = AttestedChunk {
+            digest: batch.get_digest(&self.mesh),
+            batch: certified,
+            site: Committee::default(),
+        };
+        self.collector.handle_certificate(&self.mesh, chunk);
         let waived = batch.header.waived.map(|nodes| nodes.iter().map(|node| node.0).collect());
         Some((batch.records.iter().map(|record| record.node.0).collect(), waived))
     }
@@ -150,4 +160,26 @@ fn a_changed_site_gives_up_its_unconfirmed_batches() {
     fixture.poll_batch(20);
     fixture.send_records(21, 3..4);
     assert_eq!([false, true].map(|has_changed| fixture.collector.take_records(has_changed).len()), [1, 3]);
+}
+
+#[test]
+fn a_poll_fetches_its_reference_only_if_the_earlier_batches_do_not_predict_it() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    fixture.poll_batch(20);
+    let (held, optional) = Default::default();
+    let request =
+        ShardPoll { round: Round(10), shard: ZoneId::ROOT, cycle: Some(1), held, optional, reference: None };
+    let lacking = [(2, 3), (3, 4)].map(|(serial, node_count)| {
+        let records = Vec::from_iter((0..node_count).map(|node| create_record(node, 1)));
+        let request = ShardPoll {
+            reference: Reference::default().add_records(&fixture.mesh, &records).id,
+            ..request.clone()
+        };
+        let key = (Digest([serial; 20]), NODES[4]);
+        fixture
+            .run_step(30, |collector, context| collector.handle_poll(context, key, &request, TIMES))
+            .is_some()
+    });
+    assert_eq!(lacking, [false, true]);
 }
