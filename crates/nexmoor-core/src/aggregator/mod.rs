@@ -34,6 +34,8 @@ pub(crate) enum State<D> {
 pub(crate) enum Event<S, D> {
     /// Starts a gather, or replaces the open one.
     Opened(Gather<S>),
+    /// Moves the deadline of the gather to this time, if that is later.
+    Extended(Instant),
     /// Ends the gather without a draft.
     Cancelled,
     /// A source has answered the gather.
@@ -112,6 +114,10 @@ impl<S: Ord, D> Aggregator<S, D> {
         self.state = match (core::mem::take(&mut self.state), event) {
             (state, Event::Opened(gather)) => {
                 self.gather = Some(gather);
+                state
+            }
+            (state, Event::Extended(time)) => {
+                self.gather.iter_mut().for_each(|gather| gather.deadline = gather.deadline.max(time));
                 state
             }
             (state, Event::Cancelled) => {

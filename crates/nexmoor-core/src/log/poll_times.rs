@@ -46,7 +46,7 @@ fn get_path_time(environment: &Environment, transit_time: Duration) -> Duration 
 /// Returns how long a collecting site waits for a silent device that is reachable. A second round would take far longer.
 pub(super) fn get_shard_grace(environment: &Environment, transit_time: Duration) -> Duration {
     (environment.mesh.get_policy().deadline / 5)
-        .clamp(get_path_time(environment, transit_time) * 2, transit_time * 4)
+        .clamp(get_path_time(environment, transit_time), transit_time * 4)
 }
 
 /// When a collecting site polls its devices, and when it stops waiting for them.

@@ -215,8 +215,12 @@ impl DraftSender {
                 let mut members = list_summarizers(sites, node, !self.followers.is_empty());
                 members.sort_by_key(|member| *member != previous.unwrap_or(node));
                 let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
-                let policy =
-                    RetryPolicy { work_time, failover_time, avoids_detours: true, ..RetryPolicy::DEFAULT };
+                let policy = RetryPolicy {
+                    work_time,
+                    failover_time,
+                    avoids_detours: self.followers.is_empty(),
+                    ..RetryPolicy::DEFAULT
+                };
                 OutboundRequest { policy, ..OutboundRequest::new(Audience::Any, members, item) }
             },
         );

@@ -51,6 +51,8 @@ pub(super) struct FullPoll {
     /// The shards that are left to their collecting sites, and when half of them had answered.
     shards: BTreeMap<ZoneId, ShardState>,
     median_time: Option<Instant>,
+    /// When the latest batch of each shard has arrived.
+    batch_times: BTreeMap<ZoneId, Instant>,
 }
 
 /// Returns whether a full poll waits for `node`: it was present in the previous one, has been heard since, or is needed.
@@ -124,6 +126,7 @@ impl FullPoll {
             was_first: false,
             shards,
             median_time: None,
+            batch_times: BTreeMap::new(),
         })
     }
 
@@ -186,6 +189,7 @@ impl FullPoll {
     }
 
     pub fn handle_shard_header(&mut self, context: &Context<'_>, header: &ShardHeader) {
+        self.batch_times.insert(header.shard, context.environment.now);
         let Some((state, waived)) = self.shards.get_mut(&header.shard).zip(header.waived.as_ref()) else {
             return;
         };
@@ -221,15 +225,17 @@ impl FullPoll {
         }
     }
 
-    /// Returns when the late shards are carried. Once half of the shards have answered, the others get as long again, and at
-    /// least the time that a silent device costs them.
-    fn compute_shard_deadline(&self, context: &Context<'_>) -> Instant {
-        match self.median_time {
-            Some(time) => {
-                time + (time - self.end).max(get_shard_grace(context.environment, context.transit_time))
-            }
-            None => self.end + context.environment.timing.get_round_timeout() / 2,
-        }
+    /// Returns when the late `shard` is carried. Once half of the shards have answered, the others get as long again, and at
+    /// least the time that a silent device costs them. One whose batches still arrive gets more, since a second round takes longer.
+    fn compute_shard_deadline(&self, context: &Context<'_>, shard: ZoneId) -> Instant {
+        let (limit, grace) = (
+            self.end + context.environment.timing.get_round_timeout() / 2,
+            get_shard_grace(context.environment, context.transit_time),
+        );
+        let Some(time) = self.median_time else { return limit };
+        let quiet_end =
+            self.batch_times.get(&shard).map_or(time, |arrival| (*arrival).max(self.end) + grace * 2);
+        (time + (time - self.end).max(grace)).max(quiet_end.min(limit))
     }
 
     /// Returns how long after its end the poll waits at most, if its lead has given every device its chance.
@@ -282,7 +288,7 @@ impl FullPoll {
         }
         for shard in self.list_awaited_shards() {
             gather.awaited.insert(Source::Shard(shard));
-            gather.deadline = gather.deadline.max(self.compute_shard_deadline(context));
+            gather.deadline = gather.deadline.max(self.compute_shard_deadline(context, shard));
         }
         gather
     }

@@ -212,7 +212,13 @@ impl ShardCollector {
     ) -> bool {
         let (record, version) = (&signed.content, signed.content.record_version);
         if let Some(poll) = self.poll.as_mut().filter(|poll| answers_poll(context, record, poll.round)) {
-            poll.unheard.remove(&record.node);
+            // While records arrive, the others may be in a queue.
+            let grace = poll.times.deadline - poll.times.earliest_end;
+            if poll.unheard.remove(&record.node) {
+                self.aggregator.handle_event(Event::Extended(
+                    (context.now + grace / 2).min(poll.times.deadline + grace * 2),
+                ));
+            }
             self.aggregator.handle_event(Event::Heard(record.node));
         }
         // Of two boots that list neither each other, either may be the current one.

@@ -124,6 +124,13 @@ fn an_overdue_device_is_polled_again_while_the_other_records_leave() {
 }
 
 #[test]
+fn a_late_record_extends_the_wait_for_the_others() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(25, 0..2);
+    assert_eq!([26, 28].map(|time_s| fixture.poll_batch(time_s).is_some()), [false, true]);
+}
+
+#[test]
 fn only_an_urgent_record_closes_a_batch_in_the_window() {
     let mut fixture = Fixture::new();
     fixture.send_records(2, 0..1);
