@@ -385,9 +385,14 @@ fn the_distant_links_of_a_dead_leader_are_tested_at_once() {
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn known_issue_a_spent_budget_delays_the_last_round_of_a_long_mesh() {
+    // An input is early by chance if a round is about to start, so the calls end at two times.
+    [140, 155].into_iter().for_each(assert_input_in_time_after_calls);
+}
+
+fn assert_input_in_time_after_calls(call_count: u32) {
     let links = (0..NODE_COUNT).map(|node| (node, (node + 1) % NODE_COUNT));
     let (mut simulation, client) = start_scenario(create_scenario(NODE_COUNT, links));
-    for index in 0..140 {
+    for index in 0..call_count {
         simulation.update_agent(NodeId(index % NODE_COUNT), |agent, now| agent.request_fresh_round(now));
         simulation.run_for(1.0);
     }
