@@ -117,9 +117,10 @@ fn observe_floods(simulation: &mut Simulation, node: NodeId) -> Arc<Mutex<FloodL
             Message::Configuration(decision) => {
                 *flooded_round = decision.content.proposal.round.max(*flooded_round)
             }
-            Message::Routed(Envelope { item: Item::Outcome(outcome), trail, .. }) if trail.is_empty() => {
-                outcomes.push((outcome.content.header.round, *flooded_round))
-            }
+            // A repetition is the copy that any device gives a neighbor, and not a site's release.
+            Message::Routed(Envelope {
+                item: Item::Outcome(outcome), trail, is_repetition: false, ..
+            }) if trail.is_empty() => outcomes.push((outcome.content.header.round, *flooded_round)),
             _ => {}
         }
     });
