@@ -16,6 +16,7 @@ mod recording;
 mod restarts;
 mod sharing;
 mod simulated_agent;
+mod speculation;
 mod switches;
 
 use std::path::PathBuf;
