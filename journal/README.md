@@ -56,6 +56,7 @@ The [manual](../README.md#documentation) describes the present.
 
 | decision | entries |
 | --- | --- |
+| How does a round take no phase? | [speculation](decisions/speculation.md) |
 | How does an allocation take one phase? | [allocation-in-one-sweep](decisions/allocation-in-one-sweep.md), [nested-caps](decisions/nested-caps.md) |
 | How are error bounds proven? | [reducer-error-bounds](decisions/reducer-error-bounds.md) |
 | How does an iteration get a label? | [processor-trait](decisions/processor-trait.md) |
