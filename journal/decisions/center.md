@@ -23,6 +23,7 @@ Single cycles range from 2.5 to 12 s, so a mean has a standard error of about 0.
 
 - **The nearest quorum alone gains nothing.** I expected it to. It sends a third less, but then waits for the slowest of all 11 links, where 16 members leave five to spare.
 - **Spare members and merging each recover that loss.** I kept merging, because it also sends least through the proposer, which is one of the busiest devices. The tree suits it: the tree has fewer branches at the proposer than the shortest paths, and a chain has no hidden terminals.
+- **Two spare members beside merging** were meant for a member that dies unnoticed. On `field` at 1,000 devices, seeds 1 to 4, 35 of 47 cycles were wholly on time without them and 32 with them, so I left them out.
 - **Endorsing unasked** took the endorsement from 1.2 s to 0.5 to 0.8 s after the last summary.
 - A council faster than about 3.5 s gains nothing, since the outcomes travel meanwhile.
 
@@ -48,6 +49,12 @@ I also tried to leave the first copy of a summary unconfirmed, since the endorse
 | **Wait for the guess where no earlier round supplies one.** | Chosen. Before, 2 of 4 first cycles missed because the guess came after a summary. The slowest region came later than the guess in all four, so the wait cost nothing. |
 
 A region first sent its forecast 4 s before the window's end, with or without all shards. In a first cycle 10 of 64 shards were up to 2 s later, and without a table their devices were left out, so the round missed. It now waits until 2 s before the end, and until 4 s after it in a first cycle.
+
+## A miss, and a dead proposer
+
+With `groundwater.value_bytes=7`, the solve takes one phase. At 4,000 devices, seeds 1 and 2, a warm cycle then took 29 s, and a first one 43 and 49 s. The phase runs while the council votes, so I did not build eager votes for its result.
+
+Killing the proposer at 1,000 devices, 6 s before the window's end and 5 to 12 s after it, added 8 to 15 s to a cycle of 18 s. Its links take 7 to 12 s to fail, and the next proposer then repeats both votes.
 
 ## Further rounds
 

@@ -84,6 +84,11 @@ impl Drafter {
         let notices = summaries.list_notices().filter(|held| !held.is_fulfilled);
         let recoveries =
             summaries.list_summaries().filter(|held| held.summary.get_trigger() == RoundTrigger::Recovery);
+        // Devices that return together have a common cause, which may have hit other regions for a little longer.
+        let find_recovery_time = |held: &HeldSummary| {
+            let is_group = held.summary.record_count > 1 && selected.len() > 1;
+            held.arrival + runtime.environment.timing.get_timeout(0) * u32::from(is_group)
+        };
         let context = Context {
             plan: plan.clone(),
             trigger: if plan.is_scheduled { RoundTrigger::None } else { trigger },
@@ -91,7 +96,7 @@ impl Drafter {
             notices: notices
                 .map(|held| (held.notice.trigger, get_notice_expiry(&runtime.environment, held)))
                 .collect(),
-            recovery_arrival: recoveries.map(|held| held.arrival).max(),
+            recovery_time: recoveries.map(find_recovery_time).max(),
             is_rival: find_passed_proposer(runtime).is_some(),
             stage_time,
         };
