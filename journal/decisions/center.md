@@ -23,7 +23,7 @@ Single cycles range from 2.5 to 12 s, so a mean has a standard error of about 0.
 
 - **The nearest quorum alone gains nothing.** I expected it to. It sends a third less, but then waits for the slowest of all 11 links, where 16 members leave five to spare.
 - **Spare members and merging each recover that loss.** I kept merging, because it also sends least through the proposer, which is one of the busiest devices. The tree suits it: the tree has fewer branches at the proposer than the shortest paths, and a chain has no hidden terminals.
-- **Two spare members beside merging** were meant for a member that dies unnoticed. On `field` at 1,000 devices, seeds 1 to 4, 35 of 47 cycles were wholly on time without them and 32 with them, so I left them out.
+- **Two spare members beside merging** were meant for a member that dies unnoticed. On `field` at 1,000 devices, seeds 1 to 4, 33 of 47 cycles were wholly on time without them and 32 with them, so I left them out.
 - **Endorsing unasked** took the endorsement from 1.2 s to 0.5 to 0.8 s after the last summary.
 - A council faster than about 3.5 s gains nothing, since the outcomes travel meanwhile.
 

@@ -12,7 +12,7 @@ use crate::speculation::{build_guess, compute_forecast, find_speculation, merge_
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::Audience;
-use crate::wire::{Guess, InputForecast, Reading, Record, RequestBody, Threshold};
+use crate::wire::{Guess, InputForecast, Reading, Record, RequestBody};
 use crate::{NodeId, ZoneId};
 
 /// The guess that a proposer has sent for a cycle.
@@ -216,7 +216,7 @@ impl Forecaster {
         ))
     }
 
-    /// Sends the guess to the first signers of each summary, once every region's forecast has arrived.
+    /// Sends the guess to the computing sites, once every region's forecast has arrived.
     fn send_guess(&mut self, runtime: &mut Runtime) -> Option<()> {
         let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
         let forecasts =
@@ -229,15 +229,13 @@ impl Forecaster {
             Some(&forecast),
         );
         (self.exchange.sent_guess.replace(guess.clone()).as_ref() != Some(&guess)).then_some(())?;
-        let list_signers = |sites: &crate::manifest::Sites| {
-            let leader = runtime.select_leader(&sites.list_computing_members())?;
-            Some(runtime.list_first_signers(
-                &Threshold::for_region_value(&environment.mesh, sites.find_site(leader)?),
-                leader,
-            ))
-        };
-        let signers = configuration.regions.iter().filter_map(list_signers).flatten();
-        let recipients = Vec::from_iter(signers.chain([environment.node]));
+        // Any of them may come to lead the summary, and one region without the guess costs a phase.
+        let sites = configuration
+            .regions
+            .iter()
+            .flat_map(|sites| sites.0.iter().skip(usize::from(sites.0.len() > 1)));
+        let recipients =
+            Vec::from_iter(sites.flat_map(|site| &site.members).copied().chain([environment.node]));
         let request =
             runtime.sign_request(Digest::default(), RequestBody::Guess { cycle: self.exchange.cycle, guess });
         runtime.send_item(Audience::Each, &recipients, &request);
