@@ -56,6 +56,11 @@ With `groundwater.value_bytes=7`, the solve takes one phase. At 4,000 devices, s
 
 Killing the proposer at 1,000 devices, 6 s before the window's end and 5 to 12 s after it, added 8 to 15 s to a cycle of 18 s. Its links take 7 to 12 s to fail, and the next proposer then repeats both votes.
 
+## A summarizing leader that withholds its work
+
+The proposer asked that leader again in each cycle, once or twice, before it turned to the next member. Under a period of 12 s, a round then sometimes ended in the next cycle, just as all leaders were demoted, and two proposers competed for it.
+A full poll now first asks the member that led the previous summary.
+
 ## Further rounds
 
 Every warm cycle at 4,000 devices had a second round. Its cause was one or two devices with corrupt firmware at the edge of the mesh. Their only neighbor accuses them, so they are absent, and the leader polls absent devices after the round.

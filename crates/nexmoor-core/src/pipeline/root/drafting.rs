@@ -72,6 +72,7 @@ impl Drafter {
         runtime: &mut Runtime,
         draft_context: &DraftContext<'a>,
         signers: &Threshold,
+        site_leaders: &SiteLeaders,
     ) -> Option<Vec<Option<&'a HeldSummary>>> {
         let DraftContext { plan, summaries, stage_time, trigger, .. } = *draft_context;
         let (mesh, configuration, round) =
@@ -120,7 +121,12 @@ impl Drafter {
                     });
                 }
                 Action::RequestFullPoll(region) => request_full_poll(runtime, region, plan),
-                Action::RequestSummary(region) => request_summary(runtime, region, plan.is_full_poll),
+                Action::RequestSummary(region) => request_summary(
+                    runtime,
+                    region,
+                    plan.is_full_poll,
+                    site_leaders.get(&region).and_then(|leaders| leaders[1]).filter(|_| plan.is_full_poll),
+                ),
                 Action::SendHeartbeat => {
                     let heartbeat = runtime.sign_request(Digest::default(), RequestBody::Heartbeat { round });
                     runtime.send_item(Audience::Each, &configuration.list_proposers(), &heartbeat);
@@ -166,7 +172,7 @@ impl Drafter {
         (root_index, signers): (u8, &Threshold),
         site_leaders: &mut SiteLeaders,
     ) -> Option<(Endorsement, RequestBody)> {
-        let (selected, plan) = (self.poll_summaries(runtime, context, signers)?, context.plan);
+        let (selected, plan) = (self.poll_summaries(runtime, context, signers, site_leaders)?, context.plan);
         let choice = ProposalChoice {
             root_index,
             is_full_poll: plan.is_full_poll,

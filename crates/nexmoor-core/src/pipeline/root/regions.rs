@@ -47,11 +47,19 @@ pub(super) fn describe_region(
     }
 }
 
-/// Asks a computing site of `region` to summarize its newest table.
-pub(super) fn request_summary(runtime: &mut Runtime, region: ZoneId, is_full_poll: bool) {
+/// Asks a computing site of `region` to summarize its newest table. The `previous_leader` of a summary is asked first,
+/// since it may have stood in for a member that still withholds its work.
+pub(super) fn request_summary(
+    runtime: &mut Runtime,
+    region: ZoneId,
+    is_full_poll: bool,
+    previous_leader: Option<NodeId>,
+) {
     let (configuration, mesh, timing) =
         (runtime.get_configuration(), runtime.environment.mesh.clone(), runtime.environment.timing);
     let query = runtime.build_query(region, is_full_poll);
+    let mut members = configuration.get_sites(&mesh, region).list_summarizing_members();
+    members.sort_by_key(|member| Some(*member) != previous_leader);
     runtime.publish_request(
         Topic::Summarize(region),
         Digest::compute("summarize", &(region, &query)),
@@ -62,11 +70,7 @@ pub(super) fn request_summary(runtime: &mut Runtime, region: ZoneId, is_full_pol
                 avoids_detours: true,
                 ..RetryPolicy::DEFAULT
             },
-            ..OutboundRequest::new(
-                Audience::Any,
-                configuration.get_sites(&mesh, region).list_summarizing_members(),
-                item,
-            )
+            ..OutboundRequest::new(Audience::Any, members, item)
         },
     );
 }
