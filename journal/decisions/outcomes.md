@@ -63,7 +63,21 @@ So the early parts gain about 2.3 s, and do not slow the council. The relay gain
 
 The slowest devices are 40 to 50 hops from the proposer by way of the site and the relay, against a radius of 43 and 53 hops. One small flood takes 7.2 s on seed 2. The 6.5 s after the decision are therefore at the limit of this radio, and only a faster vote or a shorter mesh can gain more.
 
+### The request and the signers
+
+Once the council needed only 4 s, the decision was the critical item, and it crossed the parts of the nearer regions on its way. It shared its frames with the signed request for the release, which doubled them, and which a leader that has the endorsement does not need.
+In first cycles, a corrupt member also made the proposer and the leader disagree on the first signers, so one of them had to fetch the table, which cost 4 s.
+
+The request now follows after half a crossing time. The proposal goes to all five members, and whichever hold the table vote. I timed the two changes together, and other changes landed in between. Seconds from the endorsement to the last device:
+
+| seed | before: first cycle, second | after | after, with the unsigned parts at a lower priority |
+| --- | --- | --- | --- |
+| 2 | 19.5, 13.4 | 21.2, 11.2 | 17.3, 14.0 |
+| 3 | 13.9, 11.9 | 12.1, 11.1 | 12.1, 12.6 |
+
 ## Repairs
+
+Short tags left one gap. A boot that had missed its first outcome got a short tag in the next round, could not use it, and waited 55 s for the repetition of its record: the slowest device of seed 1. It now fetches its entry when a short tag matches one of its records.
 
 A device that missed its part waited a local timeout, and then had the site certify its whole entry. Its neighbors hold the same certified part, so it now asks one of them first, and passes the part on.
 

@@ -115,6 +115,8 @@ pub enum Timer {
     SuspectReportExpiry,
     /// A root member may endorse another unproductive round.
     UnproductiveRoundLimit,
+    /// The proposer asks for a release that the sites have probably made unasked.
+    ReleaseRequest,
     /// The proposer spreads the progress of a round.
     ProgressBroadcast,
     /// Another proposer runs a replaced binding round again.

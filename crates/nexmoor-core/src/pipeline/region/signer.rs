@@ -105,7 +105,7 @@ pub(crate) fn handle_release(
     Verdict::Done
 }
 
-/// The votes that a first signer sends without a request, for one input snapshot.
+/// The votes that a signer sends without a request, for one input snapshot.
 #[derive(Default)]
 pub(super) struct EagerSigner {
     /// The phases for whose aggregates it has voted.
@@ -143,7 +143,7 @@ impl EagerSigner {
         runtime: &mut Runtime,
         computation: &mut Computation,
         (region, base): (ZoneId, Option<&Base>),
-        (threshold, leader): (&Threshold, NodeId),
+        leader: NodeId,
     ) -> Option<()> {
         let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
         (!self.has_signed_outcome).then_some(())?;
@@ -157,7 +157,7 @@ impl EagerSigner {
             self.outcome = Some((digest, outcomes.first()?.get_digest(mesh)));
         }
         computation.decision.as_ref()?;
-        runtime.send_eager_durable_vote(threshold, leader, self.outcome?.1);
+        runtime.send_durable_vote(leader, self.outcome?.1);
         self.has_signed_outcome = true;
         Some(())
     }
