@@ -52,10 +52,10 @@ pub(crate) fn estimate_offset_us(
 }
 
 /// Returns devices that are spread evenly over the zones, so that no area has more than its share. The council would not
-/// do, since it is near the root.
+/// do, since it is near the root. A larger mesh has up to twice as many, since 39% of its area can hold half of 16.
 fn select_sample(mesh: &Mesh) -> Committee {
     let nodes = mesh.get_zone_nodes(ZoneId::ROOT);
-    let count = SAMPLE_SIZE.min(nodes.len());
+    let count = (nodes.len() / 4).clamp(SAMPLE_SIZE, 2 * SAMPLE_SIZE).min(nodes.len());
     Committee::new((0..count).map(|index| nodes[(2 * index + 1) * nodes.len() / (2 * count)]).collect())
 }
 
