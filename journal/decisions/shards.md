@@ -67,5 +67,7 @@ The steps below were measured on seeds 1 to 3 as they were added. Changes to the
 ## What is left
 
 - In the first cycle, single items take 3 to 10 s between the two storing sites or around a corrupt member, and the slowest region decides. Its summary is certified at 17 to 36 s, against 11 to 13 s in a warm cycle.
+- A hint now takes the way through a shard batch. A device that loses its disk, stores an input and restarts before that hint has an input conflict (`nexmoor search --sharded`, seed 234).
+- 3 of 300 sharded seeds were late, and none broke a safety rule. Seeds 120 and 178 passed on a later build, and were not traced.
 - A region of one shard still waits half a timeout after the window, for a further reading.
 - The summary's leader does not use the `Aggregator` yet.
