@@ -23,3 +23,9 @@ The gain in seconds was not measured by itself, since the configuration became a
 A device whose only neighbor accuses it is absent in every round. Its link passes a record now and then, since that may prove its fault. The leader took such a late reading for a straggler, unless it knew the device to be unreachable, and it rarely did.
 
 In seed 2 of 1,000 devices, every cycle thus had a second round, and the busiest device sent 214 and 207 kB. Those records now start no round, and it sent 132 and 111 kB. Other changes of that time left seed 1 at about 100 kB.
+
+## Delivery reports of a carried region
+
+Each device of a carried region is absent, and so reports that it has offered its allocation. In seed 1 of 4,000 devices, 500 such reports and their acknowledgments were 3.6 MB, and they left just as the second round began, which those devices need.
+That round took 50 s from its proposal to the last device. A device now holds its reports until its input is acknowledged, or for a round timeout after the window, and the round took 21 s.
+That is one run each, on builds that also differ in the root's waits. The reports still cost their bytes: the busiest device sent 790 kB in that cycle.
