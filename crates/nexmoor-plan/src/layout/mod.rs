@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use nexmoor_core::manifest::Zone;
 use nexmoor_core::{Manifest, Mesh, NodeId, ZoneId};
 
-pub(crate) use self::placement::evaluate_configuration;
+pub(crate) use self::placement::{evaluate_configuration, evaluate_shards};
 pub(crate) use self::rows::assign_rows;
 pub use self::rows::{RowPartition, partition_rows};
 use crate::PlanError;
