@@ -81,3 +81,17 @@ and 19.6 s on `cortex_m4`. On the last, the median traffic rose from 12.7 to 16.
 | `hopping` | 2.3 to 2.7 s | 4.0 to 5.0 s |
 | `shared` | 2.3 to 2.8 s | 4.4 to 5.0 s |
 | `hopping`, with 7 MAC retries and 90 bytes of overhead | 2.4 to 3.0 s | 5.1 to 5.5 s |
+
+## Collisions between real processes
+
+A frame's outcome depends on other devices' frames, so the cluster's launcher runs the simulator's channel in real time. Each process hands it every frame, and sends those that come back on its own socket.
+A copy of the channel in each process would need shared memory and a second implementation, and a launcher that forwards the frames would hide the agents' addresses from each other.
+
+`valley` with 120 devices on `wisun`, without a CPU profile, on a loaded machine. Seconds and the busiest device's kB in three cycles:
+
+| seed | simulator | processes |
+| --- | --- | --- |
+| 1 | 26, 24, 21 s; 183, 177, 162 kB | 44, 25, 26 s; 401, 179, 163 kB |
+| 2 | 30, 23, 23 s; 184, 163, 176 kB | 52, 35, 24 s; 437, 274, 157 kB |
+
+Three of the four later cycles agree. The slower first cycles were not traced.
