@@ -1,6 +1,6 @@
 //! A model of a round's time and airtime, from the planned routes and committees and the radio's medium.
 //!
-//! It assumes that one phase serves all stages, messages of typical size, and no failed device. Iterative stages
+//! It assumes that the guess hits, messages of typical size, and no failed device. Iterative stages
 //! without an upstream stage run side by side, so the slowest adds its time and all add their bytes. An iterative solve
 //! adds its own predicted cost, and that of a direct one is a lower limit. The constants are
 //! fitted to simulations; see `journal/decisions/link-prediction.md`.
@@ -21,17 +21,19 @@ const TYPICAL_FRAME_BYTES: u16 = 320;
 const LINK_OVERHEAD_BYTES: u16 = 24;
 /// The flooded bytes that a device sends to each neighbor in a cycle.
 const BYTES_PER_NEIGHBOR: f64 = 370.0;
-/// The hops that depend on no region's position: the trips to the computing sites, and the root's votes.
-const CENTRAL_HOP_COUNT: f64 = 35.0;
+/// The hops that depend on no region's position: the votes of the sites, the root and the council.
+const CENTRAL_HOP_COUNT: f64 = 50.0;
+/// The share of a direct solve's modelled time that remains in a round whose summaries carry its reductions.
+const DIRECT_SOLVE_SHARE: f64 = 0.6;
 
 /// Returns the time of a round's hop relative to its route cost, the transmissions for each delivered frame, and the
 /// share of the busiest device's backlog that delays the round.
 fn get_medium_factors(radio: &Radio) -> (f64, f64, f64) {
     match radio.medium {
-        Medium::Ideal => (2.1, 2.5, 1.0),
-        Medium::Hopping if radio.mac_retry_count > 0 => (5.2, 3.7, 0.33),
-        Medium::Hopping => (4.6, 2.85, 1.0),
-        Medium::Shared => (6.5, 4.0, 1.0),
+        Medium::Ideal => (1.2, 2.5, 1.0),
+        Medium::Hopping if radio.mac_retry_count > 0 => (2.35, 4.1, 0.33),
+        Medium::Hopping => (2.8, 2.3, 0.33),
+        Medium::Shared => (3.0, 2.7, 0.33),
     }
 }
 
@@ -118,7 +120,7 @@ impl<Name> Prediction<Name> {
         Self {
             radius_s: radius_us as f64 / 1e6,
             sweep_s: 2.0 * radius_us as f64 / 1e6,
-            round_s: transit_s.max(min_transit_s)
+            round_s: transit_s.max(DIRECT_SOLVE_SHARE * min_transit_s)
                 + solve_s
                 + backlog_share * backlog.as_secs_f64()
                 + iterations.iter().map(|stage| stage.time_s).fold(0.0, f64::max),
