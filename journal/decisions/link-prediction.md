@@ -90,3 +90,18 @@ With one frame in flight, the model overestimated the profile `wisun` by up to 7
 | **with a third of its backlog beyond the input window** | 0.74 to 1.19 |
 
 On 18 meshes of the seeds 21 to 23, the chosen form gives 0.86 to 1.32, and 16 are within a quarter. The median device's bytes are underestimated by up to 58% in the smallest meshes. It was not checked at 4,000 devices.
+
+## With shards
+
+The former model predicted about 100 s for 4,000 devices on `wisun`, which now take 25 to 30 s, because it sent a region's records to one leader.
+It now follows the longest way from a device through its collecting site and two storing sites to the root, and the longest way back, plus 50 hops for the votes.
+
+| medium | a hop, relative to its route cost | transmissions for each delivered frame |
+| --- | --- | --- |
+| `ideal` | 1.2 | 2.5 |
+| `hopping` | 2.8 | 2.3 |
+| `hopping` with MAC retries | 2.35 | 4.1 |
+| `shared` | 3.0 | 2.7 |
+
+These were fitted to 36 meshes of `calm`: 20 to 4,000 devices on each medium, seeds 1 and 2. Predicted / simulated is 0.79 to 1.36 on those, and 35 are within a quarter. No other seed or bit rate was checked.
+The direct solver's own estimate still assumes phases, so only 0.6 of it serves as a lower limit.

@@ -94,4 +94,4 @@ A copy of the channel in each process would need shared memory and a second impl
 | 1 | 26, 24, 21 s; 183, 177, 162 kB | 44, 25, 26 s; 401, 179, 163 kB |
 | 2 | 30, 23, 23 s; 184, 163, 176 kB | 52, 35, 24 s; 437, 274, 157 kB |
 
-Three of the four later cycles agree. The slower first cycles were not traced.
+Three of the four later cycles agree. The slower first cycles were not traced. The simulator warms up for a round timeout and the cluster for 10 s, so the cluster's first round may overlap the one that confirms the boots.

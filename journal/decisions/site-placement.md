@@ -30,7 +30,18 @@ Even parts ignored a single link between two halves of 100 and 90 devices, so on
 | 1,250 | 32.2 s | 82 s | Seed 1 never settled. It did on later code, and the cause was not traced. |
 
 The round model had predicted that regions of 250 equal those of 500. First cycles ranged from 35 to 157 s within one row, so that column decides nothing.
-SIZES
+
+1,000 devices, seeds 1 to 8, on later code. Medians, and the mean of the busiest device:
+
+| `region_size`, `shard_size` | later cycles | first cycle | busiest device |
+| --- | --- | --- | --- |
+| **625, 80** | 19.1 s | 22.1 s | 207 kB |
+| 320, 80 | 18.4 s | 26.0 s | 177 kB |
+| 1,250, 80 | 23.5 s | 42.0 s | 317 kB |
+| 625, 40 | 21.9 s | 28.7 s | 229 kB |
+| 625, 160 | 26.1 s | 50.9 s | 344 kB |
+
+So one pair of defaults serves both sizes. Other sizes were not compared at 250 or 10,000 devices.
 
 ## The shape of a site
 

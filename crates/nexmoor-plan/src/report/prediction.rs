@@ -84,7 +84,11 @@ impl<Name> Prediction<Name> {
             graph.compute_distances(manifest.zones[0].site[0].to_index()).into_iter().max().unwrap_or(0);
         let (radio, hop_us) = (&manifest.radio, graph.compute_mean_weight());
         let (hop_factor, transmission_count, backlog_share) = get_medium_factors(radio);
-        let (hop_count, loads_kb) = if mesh.has_collecting_sites() { evaluate_shards(mesh, hop_us) } else { evaluate_configuration(mesh, hop_us) };
+        let (hop_count, loads_kb) = if mesh.has_collecting_sites() {
+            evaluate_shards(mesh, hop_us)
+        } else {
+            evaluate_configuration(mesh, hop_us)
+        };
         let transit_s = hop_factor * (hop_count + CENTRAL_HOP_COUNT) * hop_us / 1e6;
         let max_load_bytes = 1e3 * loads_kb.iter().copied().fold(0.0, f64::max);
         let backlog =
