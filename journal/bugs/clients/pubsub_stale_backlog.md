@@ -10,7 +10,9 @@
 
 **Failed attempt.** An interval that was computed once from the value's airtime still queued 10.7 kB on real agents. The publisher now reads the budget in every pass.
 
-**Test.** `superseded_values_do_not_queue_behind_an_exhausted_airtime_budget`, in which the newest value takes 120 to 176 s.
+**A second cause.** In 3 of 24 seeds the newest value took about 500 s. Each turn of the budget went to a repetition for the overdue subscribers, and one that had never been sent the value got none. A turn now serves both, and 40 seeds take 88 to 167 s. My first guess, that its lease had expired, changed nothing.
+
+**Test.** `superseded_values_do_not_queue_behind_an_exhausted_airtime_budget`.
 In three runs on real agents, at most 7 kB were queued, and after 180 s the subscribers held versions 69, 69, 69; 120, 120, 120; and 18, 120, 120.
 
 **Still open.**

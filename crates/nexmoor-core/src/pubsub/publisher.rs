@@ -200,8 +200,8 @@ impl Publisher {
         runtime.send_reply(request.author, &item);
     }
 
-    /// Signs the value of `tag` for the subscribers whose topic the transport is about to repeat, or else sends it to
-    /// those that lack it.
+    /// Signs the value of `tag` for the subscribers whose topic the transport is about to repeat, and sends it to
+    /// the others that lack it. Those would starve if repetitions took every turn.
     fn send_value(&mut self, runtime: &mut Runtime, incarnation: u64, tag: &str) {
         let acknowledgment_interval_ms = self.get_acknowledgment_interval_ms();
         let (Some(slot), environment) = (self.slots.get_mut(tag), &runtime.environment) else { return };
@@ -210,23 +210,19 @@ impl Publisher {
             PubsubBody::Value { sequence, age_us, acknowledgment_interval_ms, value: slot.value.clone() };
         let item = sign_message(environment, incarnation, environment.node, tag, body);
         (slot.last_sent, slot.item) = (environment.now, Some(item.clone()));
-        let is_repetition =
-            self.leases.entries.iter().any(|lease| lease.tag == tag && is_overdue(runtime, lease));
-        let mut targets = Vec::new();
+        let (mut targets, mut first_targets) = (Vec::new(), Vec::new());
         for index in 0..self.leases.entries.len() {
             let lease = &self.leases.entries[index];
-            let is_target =
-                if is_repetition { is_overdue(runtime, lease) } else { lease.sent_sequence < sequence };
-            if is_target && lease.tag == tag {
+            let is_repetition = is_overdue(runtime, lease);
+            if lease.tag == tag && (is_repetition || lease.sent_sequence < sequence) {
                 targets.push(lease.subscriber);
+                first_targets.extend((!is_repetition).then_some(lease.subscriber));
                 self.leases.expect_acknowledgment(index, sequence);
             }
         }
         let airtime = self.charge_airtime(runtime, &targets, &item).mul_f32(BUDGET_MARGIN);
         self.latest_value = (runtime.environment.now, airtime);
-        if !is_repetition {
-            runtime.send_item(Audience::Each, &targets, &item);
-        }
+        runtime.send_item(Audience::Each, &first_targets, &item);
     }
 
     /// Returns the tag that has waited longest among those that have something to send, and arms the timer for the others.
