@@ -80,3 +80,12 @@ The same measurement with all of the above, on a cycle of 22.2 s:
 | a root member that also relays | 17.2 |
 
 So the goal is met for five of eight. In the last case, the links of the dead device failed in two steps of about 6 s, since only the first had traffic. Testing the other links after two unanswered probes, and not after five, would save about 2.5 s of that.
+
+Two more runs, after a new leader of a first site had begun to adopt the batches that it holds:
+
+| mesh | undisturbed, s | goal, s | within the goal | the others |
+| --- | --- | --- | --- | --- |
+| Wi-SUN, seed 2 | 20.7 | +8 | 10 of 13 | +11.9 s for a device that was killed as the decision reached it; two deaths left 70 and 321 devices absent, which then needed a second round |
+| `ideal`, seed 1 | 7.4 | +5 | 9 of 13 | +7.6 to +9.3 s |
+
+`field` with 1,000 devices on Wi-SUN is on time in 21 of 24 cycles of seeds 1 and 2. In the other three, nearly every device is late. One first cycle waited for a shard's repeated polls, one cycle for a shard's signers behind failed links, and the third was not traced.
