@@ -83,6 +83,8 @@ A device that missed its part waited a local timeout, and then had the site cert
 
 That exposed a dependency. A member that returned from a partition had learned of a missed decision only because it fetched its own outcome from its own site. Once a neighbor supplied the outcome, the member stayed behind until the next round. A member now fetches the decision of any outcome that it holds.
 
+A leader ignores a first fetch while its release is on the way. Devices now fetch as soon as they cannot read their tags, so those fetches were always ignored, and each device waited for its own repetition. Repaired devices then returned in three rounds, which made `per_device_jacobi::tolerates_huge_versions` exceed its traffic limit on 2 of 4 random streams. A fetch of an entry is now always answered, and the test passes on 16 of 16.
+
 A repeated record used to count as a fetch of the binding outcome too. After a carried region, hundreds of devices repeated their records, and the site certified the binding round for them cell by cell while the next round ran. A repeated record now asks only for the latest outcome.
 
 ## Phases
