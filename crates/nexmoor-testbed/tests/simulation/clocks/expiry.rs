@@ -1,5 +1,7 @@
 //! The age of an input is an upper bound. A wrong clock expires no input, and a step of all clocks extends none.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
@@ -10,12 +12,14 @@ use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{
-    MAX_AGE_S, PERIOD_S, PERMANENT_S, assert_expired_inputs, assert_lifetime, drop_clock_polls,
+    MAX_AGE_S, PERIOD_S, PERMANENT_S, assert_expired_inputs, assert_lifetime, create_grid, drop_clock_polls,
     get_first_proposer, limit_input_age, list_devices, list_nearest_devices, start_settled_mesh, step_clocks,
 };
 use crate::resilience::list_settled_answers;
+use crate::schedules::injector::Injector;
 use crate::schedules::{
-    acknowledge_input, drop_items, get_total, inject_fault, isolate_nodes, run_fresh_round,
+    SETTLE_S, acknowledge_input, drop_items, drop_items_if_sent, get_total, inject_fault, isolate_nodes,
+    run_fresh_round,
 };
 use crate::support::{create_ring, create_scenario};
 
@@ -434,6 +438,58 @@ fn a_record_that_waits_for_its_batch_loses_no_age() {
     for (offset_s, expected) in [(-5.0, 52.0), (5.0, 2.0)] {
         simulation.run_until(PERIOD_S + MAX_AGE_S + offset_s);
         assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), expected, "offset_s {offset_s}");
+    }
+}
+
+/// Returns a grid of several shards, and a device of the last shard that is no member of its collecting site.
+fn start_sharded_mesh() -> (Simulation, NodeId) {
+    let mut scenario = limit_input_age(create_grid(6));
+    scenario.deployment.workflow.policy.shard_size = 12;
+    let simulation = start_settled_mesh(&scenario);
+    let mesh = simulation.get_mesh().clone();
+    let (shard, site) = mesh.get_first_configuration().collecting_sites.last_key_value().unwrap();
+    let mut nodes = mesh.get_zone_nodes(*shard).iter().copied();
+    (simulation, nodes.rfind(|node| *node != NodeId(0) && !site.contains(*node)).unwrap())
+}
+
+/// The device stops, so it cannot sign another record. The storing sites get its input only from the delayed batch.
+#[test]
+fn an_input_in_a_shard_batch_expires_on_time_however_late_the_batch_arrives() {
+    for delay_s in [0.0, 20.0, 150.0] {
+        let (mut simulation, node) = start_sharded_mesh();
+        let mesh = simulation.get_mesh().clone();
+        let shard = mesh.get_node_shard(node);
+        let leader = simulation.find_leader(Role::RegionLeader(0));
+        let mut neighbors = mesh.get_neighbors(leader).iter().map(|neighbor| neighbor.node);
+        let sender = neighbors.find(|neighbor| mesh.get_node_shard(*neighbor) != shard).unwrap();
+        let injector = Injector::install_filter(&mut simulation, sender);
+        simulation.run_for(5.0);
+        let submitted_s = simulation.get_time_s();
+        let (held_batch, is_delaying) = (Arc::new(OnceLock::new()), Arc::new(AtomicBool::new(true)));
+        let (batch_slot, flag) = (held_batch.clone(), is_delaying.clone());
+        let hold_batch = move |item: &Item| {
+            matches!(item, Item::ShardBatch { batch, .. } if batch.header.shard == shard) && {
+                batch_slot.get_or_init(|| item.clone());
+                flag.load(Ordering::Relaxed)
+            }
+        };
+        drop_items(&mut simulation, hold_batch.clone());
+        simulation.submit_input(node, &[50.0]).unwrap();
+        assert!(simulation.wait_until(SETTLE_S, |_| held_batch.get().is_some()));
+        inject_fault(&mut simulation, FaultKind::Crash, &[node], PERMANENT_S);
+        drop_items_if_sent(&mut simulation, move |item| match item {
+            Item::Record { record, .. } => record.content.node == node,
+            Item::Records(_, chunk) => chunk.iter().any(|record| record.content.node == node),
+            _ => hold_batch(item),
+        });
+        simulation.run_for(delay_s);
+        assert!(get_total(&simulation, NodeId(0)).is_none_or(|total| total < 50.0), "delay_s {delay_s}");
+        is_delaying.store(false, Ordering::Relaxed);
+        // A collecting leader stops repeating a batch that stays unconfirmed, so another device delivers a copy.
+        injector.restore_filter(&mut simulation);
+        injector.send_items(&mut simulation, [(leader, held_batch.get().unwrap().clone())]);
+        assert_lifetime(&mut simulation, node, submitted_s + MAX_AGE_S, 10.0);
+        assert_only_new_input_counts(&mut simulation);
     }
 }
 

@@ -1,9 +1,9 @@
 //! Regions of several shards, whose collecting sites fail, are late or lie.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use nexmoor_core::wire::{Item, PackedShardBatch, Reading, ShardBatch, ShardHeader, pack_records};
+use nexmoor_core::wire::{Item, PackedShardBatch, Reading, Record, ShardBatch, ShardHeader, pack_records};
 use nexmoor_core::{NodeId, ZoneId};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
@@ -110,7 +110,63 @@ fn a_storing_site_that_restarts_before_the_window_unpacks_the_batches() {
     assert_total(&mut simulation, 0..NODE_COUNT, 192.0);
 }
 
-/// The forged batch has a later record of one device, with a reading of 50. The last case shows that only its signers are at fault.
+/// Returns a later record of `victim` with a reading of 50. No record of `victim` reaches a site meanwhile.
+fn forge_record(simulation: &mut Simulation, victim: NodeId) -> Record {
+    let observed = Arc::new(Mutex::new(None));
+    let latest = observed.clone();
+    drop_items(simulation, move |item| match item {
+        Item::Record { record, .. } if record.content.node == victim => {
+            latest.lock().unwrap().replace(record.content.clone());
+            true
+        }
+        _ => false,
+    });
+    simulation.submit_input(victim, &[1.0]).unwrap();
+    simulation.run_for(1.0);
+    let mut record = observed.lock().unwrap().clone().unwrap();
+    let input = record.input.as_mut().unwrap();
+    input.reading = Reading::new(Some(vec![50.0]), input.reading.submitted_s);
+    record
+}
+
+/// Replaces the batches of `shard` by `batch`, which has one record, is certified by `signers`, and is packed for the
+/// devices of `packed_zone`. Returns the total at a device outside `shard` and the record's shard.
+fn measure_forged_total(
+    simulation: &mut Simulation,
+    shard: ZoneId,
+    batch: ShardBatch,
+    signers: &[NodeId],
+    packed_zone: ZoneId,
+) -> Option<f64> {
+    let (mesh, victim, leader) = (simulation.get_mesh().clone(), batch.records[0].node, batch.header.leader);
+    let forged = Arc::new(PackedShardBatch {
+        header: batch.header.clone(),
+        reference: None,
+        records: pack_records(&batch.records, mesh.get_zone_nodes(packed_zone), 1, &[]),
+        signatures: certify_statement(simulation, batch, signers).signatures.clone(),
+    });
+    let is_sent = Arc::new(AtomicBool::new(false));
+    let flag = is_sent.clone();
+    edit_items(simulation, move |item| {
+        if let Item::ShardBatch { batch, .. } = item
+            && batch.header.shard == shard
+        {
+            *batch = forged.clone();
+            flag.store(true, Ordering::Relaxed);
+        }
+        !matches!(item, Item::Record { record, .. } if record.content.node == victim)
+    });
+    simulation.submit_input(leader, &[1.0]).unwrap();
+    simulation.run_for(SETTLE_S);
+    assert!(is_sent.load(Ordering::Relaxed), "{shard:?} has sent no batch");
+    let shards = [shard, mesh.get_node_shard(victim)];
+    get_total(
+        simulation,
+        mesh.get_nodes().find(|node| !shards.contains(&mesh.get_node_shard(*node))).unwrap(),
+    )
+}
+
+/// The last case shows that only the signers of the forged batch are at fault.
 #[test]
 fn only_three_members_of_its_own_collecting_site_can_forge_a_record_of_a_shard() {
     for (signer_count, is_own_site, expected) in [(2, true, 96.0), (5, false, 96.0), (5, true, 145.0)] {
@@ -118,44 +174,33 @@ fn only_three_members_of_its_own_collecting_site_can_forge_a_record_of_a_shard()
         let (mesh, (shard, members)) = (simulation.get_mesh().clone(), select_shard(&simulation));
         let (nodes, sites) = (mesh.get_zone_nodes(shard), &mesh.get_first_configuration().collecting_sites);
         let victim = *nodes.iter().find(|node| !members.contains(node)).unwrap();
-        let observed = Arc::new(Mutex::new(None));
-        let latest = observed.clone();
-        drop_items(&mut simulation, move |item| match item {
-            Item::Record { record, .. } if record.content.node == victim => {
-                latest.lock().unwrap().replace(record.content.clone());
-                true
-            }
-            _ => false,
-        });
-        simulation.submit_input(victim, &[1.0]).unwrap();
-        simulation.run_for(1.0);
-        let mut record = observed.lock().unwrap().clone().unwrap();
-        record
-            .input
-            .iter_mut()
-            .for_each(|input| input.reading = Reading::new(Some(vec![50.0]), input.reading.submitted_s));
         let header = ShardHeader { shard, leader: members[0], waived: None };
-        let batch = ShardBatch { header: header.clone(), records: vec![record] };
+        let batch = ShardBatch { header, records: vec![forge_record(&mut simulation, victim)] };
         let signers = &sites.iter().find(|(other, _)| (**other == shard) == is_own_site).unwrap().1.members;
-        let signatures =
-            certify_statement(&simulation, batch.clone(), &signers[..signer_count]).signatures.clone();
-        let forged = Arc::new(PackedShardBatch {
-            header,
-            reference: None,
-            records: pack_records(&batch.records, nodes, 1, &[]),
-            signatures,
-        });
-        edit_items(&mut simulation, move |item| {
-            if let Item::ShardBatch { batch, .. } = item
-                && batch.header.shard == shard
-            {
-                *batch = forged.clone();
-            }
-            !matches!(item, Item::Record { record, .. } if record.content.node == victim)
-        });
-        simulation.submit_input(members[0], &[1.0]).unwrap();
-        simulation.run_for(SETTLE_S);
-        let observer = mesh.get_nodes().find(|node| !nodes.contains(node)).unwrap();
-        assert_eq!(get_total(&simulation, observer), Some(expected), "{signer_count} signers");
+        let total = measure_forged_total(&mut simulation, shard, batch, &signers[..signer_count], shard);
+        assert_eq!(total, Some(expected), "{signer_count} signers");
+    }
+}
+
+/// The batch names the corrupt site's shard, the victim's shard, or their region.
+#[test]
+fn a_corrupt_collecting_site_cannot_forge_a_record_of_another_shard_of_its_region() {
+    for zone_index in 0..3 {
+        let mut simulation = start_settled_mesh(&create_shards());
+        let (mesh, (shard, members)) = (simulation.get_mesh().clone(), select_shard(&simulation));
+        let region = *mesh
+            .get_regions()
+            .iter()
+            .find(|region| mesh.get_region_shards(**region).contains(&shard))
+            .unwrap();
+        let is_foreign = |node: &&NodeId| mesh.get_node_shard(**node) != shard && !members.contains(node);
+        let victim = *mesh.get_zone_nodes(region).iter().find(is_foreign).unwrap();
+        let victim_shard = mesh.get_node_shard(victim);
+        let (named_zone, packed_zone) =
+            [(shard, victim_shard), (victim_shard, victim_shard), (region, region)][zone_index];
+        let header = ShardHeader { shard: named_zone, leader: members[0], waived: None };
+        let batch = ShardBatch { header, records: vec![forge_record(&mut simulation, victim)] };
+        let total = measure_forged_total(&mut simulation, shard, batch, &members, packed_zone);
+        assert_eq!(total, Some(96.0), "the batch names {named_zone:?}");
     }
 }
