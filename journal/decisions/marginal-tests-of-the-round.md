@@ -23,7 +23,8 @@ The test now drops those records. The unchanged limit of 6.5 s applies to the me
 
 **The restarted proposer.** On 8b27465 it took 11 s if a repeated offer made it build its proposal again, and 15 to 18 s if it needed the fix's endorsement. The limit of 17 s lay within the second range, and half of the runs did not use the fix.
 The test now drops the offers and waits for the first overdue probe. That proposer must open its view within 3 s, no other may open one, and the input must settle within 30 s of the crash.
-The view opens after 0.1 to 1 s, and after 16 s without the fix. The limit of 17 s on the whole recovery is gone.
+The view opens after 0.1 to 1 s, and after 16 s without the fix. The limit of 17 s on the whole recovery was dropped then, and is back since the proposer became a state machine.
+The test passes 20 of 24 streams: two exceed 17 s by 0.3 s, and in two the view opens only 8 to 10 s after the probe, which is not traced.
 
 **The partitions.** Their cycle ends 25 s after its window, and under collisions the round needs about 20 s or more. No failing run had a stale device; each lacked its binding round.
 Both tests now also run without collisions, where every case must be bound and have no stale device at all. Under collisions, the checks for stale devices are unchanged.

@@ -113,6 +113,9 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
         (is_postponed, simulation.get_time_s() - start_s)
     });
     // The wait for other triggers is a fifth of the deadline, and the wait for the budget several deadlines.
-    let first_postponed = restarts.iter().find(|(is_postponed, _)| *is_postponed);
-    assert!(first_postponed.is_some_and(|(_, time_s)| *time_s < 10.0), "{restarts:?}");
+    let first_postponed = restarts.iter().position(|(is_postponed, _)| *is_postponed).unwrap_or(0);
+    assert!(
+        first_postponed > 0 && restarts[..=first_postponed].iter().all(|(_, time_s)| *time_s < 10.0),
+        "{restarts:?}"
+    );
 }

@@ -133,7 +133,7 @@ fn a_restarted_proposer_resumes_its_endorsed_round() {
     assert!(view_authors.lock().unwrap().is_empty(), "a view has opened before the overdue probe");
     // The next proposer's turn begins 16 s after that probe.
     assert_within(&mut simulation, 3.0, |_| !view_authors.lock().unwrap().is_empty());
-    let remaining_s = crash_s + SETTLE_S - simulation.get_time_s();
+    let remaining_s = crash_s + 17.0 - simulation.get_time_s();
     assert_within(&mut simulation, remaining_s, |mesh| has_new_total(mesh, client));
     assert_eq!(*view_authors.lock().unwrap(), BTreeSet::from([proposers[1]]));
 }
