@@ -376,6 +376,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
 - [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
+- [forged_forecast_blocks_agent](rounds/forged_forecast_blocks_agent.md): A forged forecast blocked the agent that merged it
 - [fresh_call_blocks_boot](rounds/fresh_call_blocks_boot.md): A `fresh=true` call during the binding iteration delayed a restarted device
 - [full_disks_break_quorum](rounds/full_disks_break_quorum.md): Full disks on a third of the devices stopped the binding rounds
 - [full_disks_in_site](rounds/full_disks_in_site.md): Three full disks in a collecting site stopped the mesh (**open**)
@@ -414,6 +415,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [undecided_tables_fill_state](rounds/undecided_tables_fill_state.md): The tables of an undecided round filled the stored state
 - [unprotected_views_stop_decision](rounds/unprotected_views_stop_decision.md): A corrupt proposer and a dead one stopped all decisions
 - [view_change_waits](rounds/view_change_waits.md): The council protected a view that nobody would finish (partly fixed)
+- [vote_without_signers](rounds/vote_without_signers.md): Votes without signers accumulated in a collector
 - [wiped_device_acknowledges_locally](rounds/wiped_device_acknowledges_locally.md): A wiped device acknowledged under its installed manifest
 
 ## solvers

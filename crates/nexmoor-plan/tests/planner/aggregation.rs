@@ -184,6 +184,16 @@ fn the_alleged_signer_of_a_forged_vote_is_asked_again() {
 }
 
 #[test]
+fn a_vote_without_signers_is_neither_kept_nor_checked() {
+    let mut committee = Committee::new();
+    let mut votes = [0, 1, 2, 0, 1, 2].map(|signer| committee.sign_vote(&[signer]));
+    votes[..3].iter_mut().for_each(|vote| vote.signatures.aggregate.as_mut().unwrap().signers.clear());
+    assert_eq!(committee.add_votes(&votes), [0, 1, 2]);
+    assert!(committee.has_valid_certificate());
+    assert_eq!(committee.check_count.into_inner(), 1);
+}
+
+#[test]
 fn merged_votes_that_share_a_signer_count_it_once() {
     let mut committee = Committee::new();
     assert_eq!(committee.add_votes(&[committee.sign_vote(&[0, 1]), committee.sign_vote(&[1, 2])]), [0, 1]);

@@ -46,7 +46,7 @@ fn count_bytes(payloads: &Payloads) -> usize {
 }
 
 impl Pipeline {
-    fn get_context<'a>(&'a self, parameters: &'a [Option<f64>], contributor_count: u32) -> Context<'a> {
+    pub fn get_context<'a>(&'a self, parameters: &'a [Option<f64>], contributor_count: u32) -> Context<'a> {
         Context { mesh: &self.mesh, parameters, contributor_count, inactive: &[], cycle: None }
     }
 

@@ -1,7 +1,7 @@
 //! Speculated rounds of the irrigation workflow against exact shares and a dense solver.
 
 use nexmoor_core::manifest::Policy;
-use nexmoor_core::stage::{Payload, Verdict};
+use nexmoor_core::stage::{Payload, PayloadValue, Verdict};
 use nexmoor_core::{Mesh, Reason};
 use nexmoor_plan::parse_workflow;
 use num::ToPrimitive;
@@ -432,4 +432,89 @@ fn a_cap_below_the_minimums_is_named_without_a_retry() {
     let guess = valley.forecast_guess(None, &inputs, quota);
     let error = valley.pipeline.run_round(&inputs, &[Some(quota), Some(1.0)], &[guess]).unwrap_err();
     assert!(error.reason == Reason::Infeasible && error.message.contains("above cap_1 = 1"), "{error}");
+}
+
+/// Returns the encoding of a box with the center and the radius of the reference, and those of the price.
+fn encode_box(intervals: [[f64; 2]; 2]) -> Payload {
+    let encode_interval =
+        |interval: [f64; 2]| [0x88].into_iter().chain(interval.into_iter().flat_map(f64::to_be_bytes));
+    Payload { reals: Vec::new(), bytes: intervals.into_iter().flat_map(encode_interval).collect() }
+}
+
+#[test]
+fn extreme_boxes_and_precisions_change_no_answer() {
+    let mut aquifer = Problem::build_aquifer(6, "direct");
+    let small_heads = aquifer.clone();
+    aquifer.constant.iter_mut().for_each(|recharge| *recharge *= 1e3);
+    let build_direct =
+        |settings| build_level_workflow(settings).replace("level = \"moisture\"\nramp_width = 0.2", "");
+    let valleys = [
+        Valley::new(&build_level_workflow(QUADRATIC), aquifer.clone()),
+        Valley::new(&build_level_workflow(QUADRATIC), small_heads),
+        Valley::new(&build_direct(QUADRATIC), aquifer.clone()),
+        Valley::new(&build_direct(FAIRNESS), aquifer),
+    ];
+    let mut hit_count = 0;
+    for seed in list_seeds(24) {
+        let (valley, mut generator) = (&valleys[seed / 6 % 4], create_generator(seed as u64));
+        let inputs = Distribution::ALL[seed % 6].sample_inputs(&mut generator, 36);
+        let quota = compute_quota(&inputs, generator.random_range(0.0..1.5));
+        let first = valley.check_round(&inputs, quota, &[Guess::default()]);
+        let mean = if seed / 6 % 4 < 2 { first.estimates[0][0].values[0] } else { 0.0 };
+        // The state starts with the reference and the price as `f32` values.
+        let state = &first.conclusions[1].as_ref().unwrap().state.bytes;
+        let price = state.get(4..8).map_or(0.0, |bytes| f32::from_le_bytes(bytes.try_into().unwrap()).into());
+        for _ in 0..8 {
+            let mut sample_guess = || {
+                let intervals = [mean, price].map(|value: f64| {
+                    let max_exponent = [0, 0, 3, 20, 150][generator.random_range(0..5)];
+                    let radius = match generator.random_range(0..12) {
+                        0 => 0.0,
+                        1 => f64::MIN_POSITIVE / 4.0,
+                        _ => 10f64.powi(generator.random_range(-(max_exponent.min(12) + 3)..=max_exponent)),
+                    };
+                    [(value + radius * generator.random_range(-1.0..1.0)).abs(), radius]
+                });
+                let precision = match generator.random_range(0..3) {
+                    0 => vec![0],
+                    1 => vec![1, 0, 0],
+                    _ => vec![1, generator.random(), generator.random()],
+                };
+                let stages = vec![
+                    None,
+                    Some(encode_box(intervals)),
+                    Some(Payload { reals: Vec::new(), bytes: precision }),
+                ];
+                Guess { stages, has_forecast: generator.random() }
+            };
+            let guesses = Vec::from_iter((0..1 + seed % 5 % 2).map(|_| sample_guess()));
+            hit_count += usize::from(valley.check_round(&inputs, quota, &guesses).phase_count == 0);
+        }
+    }
+    assert!(hit_count > 0);
+}
+
+/// Returns a forecast whose first grid has `coarseness`, and one node in each of `row_count` distant rows.
+fn forge_forecast(honest: &Payload, coarseness: u8, row_count: usize) -> Payload {
+    let mut forged = Payload { reals: honest.reals.clone(), bytes: vec![1, 1] };
+    (row_count, coarseness, 1.0_f32, 0_i64).write_to(&mut forged);
+    (0..row_count).for_each(|_| (1_u64 << 45, 0_i64, u8::MAX).write_to(&mut forged));
+    // The second grid is empty, and five `f32` values follow it.
+    forged.bytes.extend([0].iter().chain(&honest.bytes[honest.bytes.len() - 20..]));
+    forged
+}
+
+#[test]
+fn merging_a_forecast_with_a_forged_grid_terminates() {
+    let (valley, inputs) = (Valley::build_default(), sample_valley(14));
+    let (pipeline, quota) = (&valley.pipeline, compute_quota(&inputs, 0.5));
+    let honest = pipeline.compute_forecast(&inputs, &inputs).remove(1).unwrap();
+    let (stage, context) = (pipeline.stages[1].get_speculation().unwrap(), pipeline.get_context(&[], 0));
+    for coarseness in [0, 200, u8::MAX] {
+        let merged = stage.merge_forecasts(&context, &[&forge_forecast(&honest, coarseness, 100)]);
+        assert!(merged.as_ref().is_some_and(|merged| merged.bytes.len() < 400), "coarseness {coarseness}");
+        let guess = pipeline.build_guess(&[Some(quota)], None, Some(&vec![None, merged, None]));
+        valley.check_round(&inputs, quota, &[guess]);
+    }
+    assert_eq!(stage.merge_forecasts(&context, &[&forge_forecast(&honest, 0, 1_000)]), None);
 }

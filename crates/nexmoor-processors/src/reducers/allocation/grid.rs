@@ -171,6 +171,10 @@ impl PayloadValue for Grid {
                 return payload.bytes.extend(encoded.bytes);
             }
             grid.halve_resolution();
+            // Only a forged grid gets this coarse. The axes no longer alternate, so it might never fit.
+            if grid.coarseness == u8::MAX {
+                grid.weights.clear();
+            }
         }
     }
 
@@ -178,6 +182,8 @@ impl PayloadValue for Grid {
         let run_count: usize = reader.read_value()?;
         if run_count == 0 {
             return Ok(Self::default());
+        } else if run_count > MAX_GRID_BYTES {
+            return Err("a grid has more runs than fit MAX_GRID_BYTES".into());
         }
         let (coarseness, largest, first_row): (u8, f32, i64) = reader.read_value()?;
         let (mut weights, mut start) = (Weights::new(), [first_row, 0]);
