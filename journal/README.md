@@ -51,6 +51,7 @@ The [manual](../README.md#documentation) describes the present.
 | How are timeouts and round times predicted? | [link-prediction](decisions/link-prediction.md) |
 | When does a link acknowledge under MAC retries? | [lazy-acknowledgments](decisions/lazy-acknowledgments.md) |
 | Who is asked to sign, and who repeats a request? | [calls-and-signers](decisions/calls-and-signers.md) |
+| What does a hop cost in the sharded round? | [hop-costs](decisions/hop-costs.md) |
 | How are hidden terminals handled? | [hidden-terminals](decisions/hidden-terminals.md) |
 | When does a route avoid a link? | [poor-links](decisions/poor-links.md) |
 

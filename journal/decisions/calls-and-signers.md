@@ -23,7 +23,7 @@ The first version therefore doubled the queue that had caused the delay. The rul
 
 Keeping early votes had two effects that I had not planned. A restarted proposer continues with the prepare votes that were in flight, and a [flood of fetches](../bugs/links/forged_trail_flood.md) costs a fifth of what it did.
 
-Two uses failed in the round of that time. Sending a summary to all of the root's first signers started their turn timers early. Deferring the decision for spare members left them without it after a fault, until they learned to fetch it.
+Two uses failed in the round of that time. Sending a summary to all of the root's first signers started their turn timers early. Deferring the decision for spare members left them without it after a fault, so that copy still leaves one crossing time after the result. No other role needed a general queue for deferred traffic, so it was deleted, and the roles ask `Transport::poll_binding_round` when to send.
 
 ## Calls
 
@@ -38,4 +38,4 @@ The callers' changes of the deadline came down to three events and two constants
 | replace and pace the repetition of a tag's value | `is_paced`, and `Call::supply_repetition` |
 
 A timeout follows the round trips of confirmations, since a vote also waits for a computation. The samples often date from a quiet radio, and [shorter timeouts](hidden-terminals.md#earlier-attempts-at-the-links-speed) have collapsed the mesh before.
-So the measurement can only halve the planned timeout. On `ideal`, twice a round trip plus a second exceeds the planned timeout, so nothing changes there. The gain of this rule by itself was not measured.
+So the measurement can only halve the planned timeout. On `ideal`, twice a round trip plus a second exceeds the planned timeout, so nothing changes there. Without faults, its [gain](hop-costs.md#method) is within noise. Its effect on a failover was not measured.

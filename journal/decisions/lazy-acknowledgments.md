@@ -42,4 +42,4 @@ These gained nothing on top of it:
 
 - **That acknowledgments were not the cause,** as an earlier oracle had shown. That held without MAC retries and with 24 bytes of overhead.
 - **That fewer acknowledgments would be the gain.** Their number fell by only 4%, since most links carry one frame at a time. The gain is that they leave after the flow has passed, and that nothing waits for them.
-- **That the window could go everywhere.** Two masts with 12 hidden leaves each then took 31 to 50 s, against about 25 s. So a device keeps the window if it or a neighbor has more than six senders, and every device returns to it during congestion.
+- **That the window could go everywhere.** Two masts with 12 hidden leaves each then took 31 to 50 s, against about 25 s. So background data always keeps the window, a device keeps it if it or a neighbor has more than six senders, and every device returns to it during congestion.
