@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use nexmoor_core::crypto::{Digest, SigningKey, sign_digest};
 use nexmoor_core::wire::{
-    Certificate, Envelope, Item, Message, Request, RequestBody, Signable, Signatures, Signed, Statement,
-    VoteKey,
+    Certificate, Envelope, Item, Message, OutcomePiece, Request, RequestBody, Signable, Signatures, Signed,
+    Statement, Vote, VoteKey,
 };
 use nexmoor_core::{Mesh, NodeId};
 use serde::de::DeserializeOwned;
@@ -71,5 +71,17 @@ impl Signer {
             self.accomplices.iter().map(|(node, key)| (*node, key)).chain([(self.node, &self.vote_key)]);
         let shares = keys.map(|(node, key)| Signatures::sign(node, key, digest));
         *signatures = shares.fold(Signatures::default(), |sum, share| sum.merge(&share).unwrap_or(sum));
+    }
+
+    /// As [`Self::forge_certificate`], for the outcome in `piece`, which then has signatures even before the decision.
+    pub fn forge_piece(&self, piece: &mut OutcomePiece, factor: f64) {
+        let Some(outcome) = &mut piece.outcome else { return };
+        let mut certificate =
+            Arc::new(Certificate { content: (**outcome).clone(), signatures: Default::default() });
+        self.forge_certificate(&mut certificate, factor);
+        let Certificate { content, signatures } = Arc::unwrap_or_clone(certificate);
+        piece.signatures =
+            Some((content.get_stage_progress(), Vote::new(content.get_digest(&self.mesh), signatures)));
+        *outcome = Arc::new(content);
     }
 }
