@@ -90,3 +90,5 @@ A repeated record used to count as a fetch of the binding outcome too. After a c
 ## Phases
 
 The proposer passed over a site that failed links had put 12 hops farther away than another. With shards, the summarizing site is that far away by design, so the phases of distant regions went to the site beside the root, which had to fetch the table first. That region's aggregate came 3 s after the others.
+
+With `groundwater.value_bytes = 7`, which makes the solve take one phase, 4,000 devices settle in 42.5 and 33.1 s (seed 2, first and second cycle) and in 32.2 and 28.6 s (seed 3). The phase ends 6 to 10 s after the endorsement, and the last device follows 9 to 15 s later, since the parts cannot leave before the result.
