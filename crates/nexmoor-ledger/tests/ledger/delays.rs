@@ -16,9 +16,8 @@ use crate::TemporaryLedger;
 use crate::fleet::create_options;
 use crate::simulated_agent::SimulatedAgent;
 
-fn start_simulation(method: &str, options: GenerateOptions) -> Simulation {
-    let options =
-        GenerateOptions { overrides: vec![("groundwater.method".into(), method.into())], ..options };
+fn start_simulation(method: &str, mut options: GenerateOptions) -> Simulation {
+    options.overrides.push(("groundwater.method".into(), method.into()));
     Simulation::new(&generate_scenario(&options).unwrap(), options.seed).unwrap()
 }
 
@@ -43,6 +42,8 @@ fn recording_takes_under_a_minute_where_frames_collide() {
     let options = GenerateOptions {
         cycle_count: 1,
         medium: Medium::Hopping,
+        // The default would make one region of this mesh.
+        overrides: vec![("region_size".into(), "400".into())],
         ..GenerateOptions::new(Kind::Calm, 600, 1)
     };
     let rounds = list_overdue_rounds(&mut start_simulation("direct", options), 140.0);
