@@ -60,3 +60,9 @@ With frames of 63 bytes, the congested window of one frame moves only a few hund
 Behind a receiver with more than six senders, an acknowledgment now shrinks the range of the next pause by a tenth, not by 30%. Two masts then take 24.8 s instead of 28.9 s on average, and 3 of 32 cycles instead of 7 exceed 30 s. Asking only the first signers there gained nothing clear.
 
 A changed configuration was a third of a small mesh's bytes in its cycle, since it crossed most links twice. A device now skips the neighbors of the sender, and a copy from a neighbor cancels the one for it.
+
+## Still metastable
+
+`nexmoor search --metastable --max-nodes 150 --seeds 2040..2080` fails 2 of 40 seeds, 2046 and 2066. Both are a gradual rejoin of an uneven mesh on one `shared` channel, and bind no cycle.
+In the last cycle of seed 2066, probes and confirmations are a third of the message bytes, and link reports a fifth. So the next rules to try are a bound on the probes of a congested mesh, and on the reports of links that fail under load.
+Counting the round trips of 10 s as one on that medium too changed nothing, so its reports are not of poor links.
