@@ -377,6 +377,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
 - [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
 - [forged_forecast_blocks_agent](rounds/forged_forecast_blocks_agent.md): A forged forecast blocked the agent that merged it
+- [forged_ballot_diverts_votes](rounds/forged_ballot_diverts_votes.md): A forged ballot could divert votes
 - [fresh_call_blocks_boot](rounds/fresh_call_blocks_boot.md): A `fresh=true` call during the binding iteration delayed a restarted device
 - [full_disks_break_quorum](rounds/full_disks_break_quorum.md): Full disks on a third of the devices stopped the binding rounds
 - [full_disks_in_site](rounds/full_disks_in_site.md): Three full disks in a collecting site stopped the mesh (**open**)
@@ -412,6 +413,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [suspension_blocks_council_repair](rounds/suspension_blocks_council_repair.md): A suspension kept dead council members from being replaced
 - [table_decoding_blocks_agent](rounds/table_decoding_blocks_agent.md): 22 bytes decoded to 58,000 entries at every relay
 - [two_sites_lost](rounds/two_sites_lost.md): The loss of two sites of the only region stopped the mesh (**open**)
+- [unbounded_operands](rounds/unbounded_operands.md): Honest members passed on a corrupt member's oversized values
 - [undecided_tables_fill_state](rounds/undecided_tables_fill_state.md): The tables of an undecided round filled the stored state
 - [unprotected_views_stop_decision](rounds/unprotected_views_stop_decision.md): A corrupt proposer and a dead one stopped all decisions
 - [view_change_waits](rounds/view_change_waits.md): The council protected a view that nobody would finish (partly fixed)

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::Runtime;
-use crate::speculation::{build_guess, compute_forecast, find_speculation, merge_forecasts};
+use crate::speculation::{build_guess, compute_forecast, find_speculation, limit_guess, merge_forecasts};
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::Audience;
@@ -35,7 +35,11 @@ pub(crate) fn handle_guess(runtime: &mut Runtime, author: NodeId, cycle: u64, gu
         runtime.get_configuration().list_proposers().iter().position(|proposer| *proposer == author)?;
     find_open_cycle(runtime).filter(|open| *open == cycle)?;
     runtime.guess.take_if(|held| held.cycle != cycle || rank <= held.rank);
-    runtime.guess.get_or_insert_with(|| ReceivedGuess { cycle, guess: guess.clone(), rank });
+    runtime.guess.get_or_insert_with(|| ReceivedGuess {
+        cycle,
+        guess: limit_guess(&runtime.environment, guess),
+        rank,
+    });
     Some(())
 }
 

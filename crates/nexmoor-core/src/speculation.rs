@@ -88,6 +88,14 @@ pub(crate) fn build_guess(
     Guess { stages, has_forecast: forecast.is_some_and(|forecast| !forecast.0.is_empty()) }
 }
 
+/// Returns another device's `guess` without what no stage uses, so that it has a bounded size when it is passed on.
+pub(crate) fn limit_guess(environment: &Environment, guess: &Guess) -> Guess {
+    let stages = map_stages(environment, |index, _| {
+        guess.stages.get(index)?.as_ref().filter(|guess| guess.get_byte_count() <= MAX_GUESS_BYTES).cloned()
+    });
+    Guess { stages, has_forecast: guess.has_forecast }
+}
+
 /// Reduces `members`, which are all devices of `region`, in each stage that can use `guess`. `expansions` has those of
 /// finished stages, by their indexes.
 pub(crate) fn speculate_region(

@@ -202,6 +202,11 @@ impl ChunkStore {
         table: Option<&Table>,
     ) -> Result<Arc<AttestedChunk>, Verdict> {
         let (mesh, shard) = (&environment.mesh, packed.header.shard);
+        // Its leader alone chooses `waived`, and the storing leader passes the whole batch on to its signers.
+        let is_in_shard = |node: NodeId| mesh.has_node(node) && mesh.is_in_zone(node, shard);
+        if !packed.header.waived.iter().all(|waived| waived.iter().all(is_in_shard)) {
+            return Err(Verdict::Garbled);
+        }
         let reference = table
             .filter(|_| packed.reference.is_some())
             .map(|table| Reference::from_table(mesh, shard, table));

@@ -3,7 +3,11 @@
 //! The members answer at the same moment, and their frames collide at the proposer. With merging, each link of the tree
 //! carries one vote. Nothing is verified here: a vote that spoils a sum costs what a withheld one costs, since the members
 //! answer a repeated ballot singly.
+//!
+//! Invariant: no vote on a repeated request is held back. Any device can forge a ballot for any statement, and would
+//! otherwise divert every vote on it to itself.
 
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
@@ -16,6 +20,8 @@ use crate::{Instant, NodeId};
 
 /// Covers a member's checks, its write and its signature.
 const SIGNING_TIME: Duration = Duration::from_millis(300);
+/// A corrupt device would have to send this many requests between a repetition and its vote.
+const MAX_REPEATED_COUNT: usize = 64;
 
 struct Ballot {
     statement: Digest,
@@ -27,9 +33,13 @@ struct Ballot {
     deadline: Instant,
 }
 
-/// The ballot that this device has last relayed or received, while it holds back votes on it.
 #[derive(Default)]
-pub(crate) struct VoteMerger(Option<Ballot>);
+pub(crate) struct VoteMerger {
+    /// The ballot that this device has last relayed or received, while it holds back votes on it.
+    ballot: Option<Ballot>,
+    /// The [`Vote::statement`] of each of the latest repeated requests, newest first.
+    repeated: VecDeque<[u8; 3]>,
+}
 
 impl VoteMerger {
     /// Starts to wait for the votes of the recipients on `route`, if `envelope` holds the first copy of a ballot.
@@ -44,10 +54,16 @@ impl VoteMerger {
         else {
             return None;
         };
+        if envelope.is_repetition {
+            let prefix = signed.content.statement.to_prefix();
+            self.repeated.retain(|other| *other != prefix);
+            self.repeated.truncate(MAX_REPEATED_COUNT - 1);
+            self.repeated.push_front(prefix);
+            return None;
+        }
         (matches!(signed.content.body, RequestBody::Prepare { .. } | RequestBody::Commit(_))
-            && !envelope.is_repetition
             && environment.mesh.get_manifest().has_aggregation_keys()
-            && self.0.as_ref().is_none_or(|ballot| ballot.sum.is_none()))
+            && self.ballot.as_ref().is_none_or(|ballot| ballot.sum.is_none()))
         .then_some(())?;
         let path = decode_trail(&environment.mesh, environment.node, &envelope.trail);
         let path = path.filter(|path| path.last() == Some(&signed.content.author))?;
@@ -61,7 +77,7 @@ impl VoteMerger {
         let wait = SIGNING_TIME
             + timing.get_vote_delay()
             + timing.add_contention(timing.get_hop_time(route.get_height() + 1));
-        self.0 = Some(Ballot {
+        self.ballot = Some(Ballot {
             statement: signed.content.statement,
             path,
             awaited,
@@ -74,8 +90,9 @@ impl VoteMerger {
     /// Returns whether it has taken `vote`, which is then not sent on.
     pub fn absorb_vote(&mut self, environment: &mut Environment, vote: &Vote) -> bool {
         let signers = vote.signatures.list_signers();
-        let Some(ballot) = self.0.as_mut().filter(|ballot| {
+        let Some(ballot) = self.ballot.as_mut().filter(|ballot| {
             vote.is_for_statement(ballot.statement)
+                && !self.repeated.contains(&vote.statement)
                 && signers.iter().all(|signer| ballot.awaited.contains(signer))
         }) else {
             return false;
@@ -91,7 +108,7 @@ impl VoteMerger {
 
     /// Returns the sum with its route, once it is complete or overdue.
     pub fn poll_sum(&mut self, environment: &mut Environment) -> Option<(Route, Vote)> {
-        let Ballot { sum, path, .. } = self.0.take_if(|ballot| {
+        let Ballot { sum, path, .. } = self.ballot.take_if(|ballot| {
             ballot.sum.is_some()
                 && (ballot.awaited.is_empty() || environment.poll_deadline(Timer::VoteMerge, ballot.deadline))
         })?;
@@ -104,7 +121,7 @@ impl VoteMerger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Signatures;
+    use crate::wire::{Request, Signatures};
 
     fn create_vote(statement: Digest, signer: u32) -> Vote {
         Vote::new(
@@ -120,7 +137,7 @@ mod tests {
     fn create_merger() -> (VoteMerger, Environment) {
         let (path, awaited) = ([0, 6].map(NodeId).into(), [1, 2].map(NodeId).into());
         let ballot = Ballot { statement: Digest::default(), path, awaited, sum: None, deadline: Instant(10) };
-        (VoteMerger(Some(ballot)), Environment::for_ring(7))
+        (VoteMerger { ballot: Some(ballot), repeated: VecDeque::new() }, Environment::for_ring(7))
     }
 
     #[test]
@@ -146,5 +163,21 @@ mod tests {
         environment.now = Instant(10);
         assert_eq!(merger.poll_sum(&mut environment).unwrap().1.signatures.list_signers(), [NodeId(1)]);
         assert!(!merger.absorb_vote(&mut environment, &create_vote(Digest::default(), 2)));
+    }
+
+    #[test]
+    fn a_ballot_that_follows_a_repeated_request_diverts_no_vote_on_its_statement() {
+        for (repeated_statement, expected) in
+            [(Digest::default(), false), (Digest::compute("other", &()), true)]
+        {
+            let ((mut merger, mut environment), body) = (create_merger(), RequestBody::Probe);
+            let ballot = merger.ballot.take();
+            let request = Request { author: environment.node, statement: repeated_statement, body };
+            let item = Item::Request(environment.sign_value(request).into());
+            let envelope = Envelope { is_repetition: true, ..Envelope::new(Vec::new(), item) };
+            merger.handle_request(&environment, &envelope, &Route::new(environment.node));
+            merger.ballot = ballot;
+            assert_eq!(merger.absorb_vote(&mut environment, &create_vote(Digest::default(), 1)), expected);
+        }
     }
 }

@@ -1,18 +1,21 @@
 //! The center of a mesh with shards: the guess, the endorsement without a request, and the council's merged votes.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::NodeId;
-use nexmoor_core::wire::{Abridged, AbridgedContent, Envelope, Item, Message, RequestBody, Signed};
+use nexmoor_core::crypto::encode_value;
+use nexmoor_core::stage::Payload;
+use nexmoor_core::wire::{Abridged, AbridgedContent, Envelope, Guess, Item, Message, RequestBody, Signed};
 use nexmoor_testbed::check::{CheckOptions, check_history};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Role, Simulation};
 
-use super::{generate_with, has_binding_answers};
-use crate::schedules::{SETTLE_S, edit_messages, inject_fault, observe_items};
+use super::{PERIOD_S, WINDOW_S, create_ring, generate_with, has_binding_answers, start_settled_mesh};
+use crate::schedules::injector::Injector;
+use crate::schedules::{SETTLE_S, edit_messages, inject_fault, observe_items, observe_messages};
 
 const WINDOW_END_S: f64 = 20.0;
 
@@ -158,4 +161,28 @@ fn the_round_follows_soon_after_the_death_of_its_proposer_at_any_step() {
         inject_fault(&mut mesh.1, FaultKind::Crash, &[proposer], 300.0);
         assert_binding_round(&mut mesh, Some(proposer), SETTLE_S * 0.6);
     }
+}
+
+#[test]
+fn no_site_member_passes_on_the_oversized_guess_of_a_corrupt_proposer() {
+    let (mut simulation, corrupt) = (start_settled_mesh(&create_ring(7)), NodeId(6));
+    let mesh = simulation.get_mesh().clone();
+    let payload = Payload { reals: Vec::new(), bytes: vec![1; 2000] };
+    let guess = Guess { stages: vec![Some(payload); 2], has_forecast: true };
+    let cycle = simulation.get_agent(corrupt).unwrap().get_binding_answers()[0].binding_cycle.unwrap() + 1;
+    simulation.run_until(PERIOD_S + 1.0);
+    let injector = Injector::new(corrupt);
+    injector.restore_filter(&mut simulation);
+    let largest_bytes = Arc::new(AtomicUsize::new(0));
+    let observed_bytes = largest_bytes.clone();
+    observe_messages(&mut simulation, mesh.get_nodes().filter(|node| *node != corrupt), move |message| {
+        observed_bytes.fetch_max(encode_value(message).len(), Ordering::Relaxed);
+    });
+    let neighbors = Vec::from_iter(mesh.get_neighbors(corrupt).iter().map(|neighbor| neighbor.node));
+    injector.send_request(&mut simulation, &neighbors, RequestBody::Guess { cycle, guess });
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    assert!(simulation.wait_until(SETTLE_S, |simulation| {
+        mesh.get_nodes().all(|node| has_binding_answers(simulation, node))
+    }));
+    assert!(largest_bytes.load(Ordering::Relaxed) < 2000, "{largest_bytes:?}");
 }

@@ -204,3 +204,36 @@ fn a_corrupt_collecting_site_cannot_forge_a_record_of_another_shard_of_its_regio
         assert_eq!(total, Some(96.0), "the batch names {named_zone:?}");
     }
 }
+
+/// The signers do not check a batch's header, so one corrupt leader can have such a batch certified.
+#[test]
+fn no_storing_member_passes_on_a_batch_that_waives_devices_outside_its_shard() {
+    let mut simulation = start_settled_mesh(&create_shards());
+    let (shard, members) = select_shard(&simulation);
+    let waived = Some((0..2000).map(|index| NodeId(2 * index)).collect());
+    let batch = ShardBatch { header: ShardHeader { shard, leader: members[0], waived }, records: Vec::new() };
+    let padded = Arc::new(PackedShardBatch {
+        header: batch.header.clone(),
+        reference: None,
+        records: pack_records(&[], simulation.get_mesh().get_zone_nodes(shard), 1, &[]),
+        signatures: certify_statement(&simulation, batch, &members).signatures.clone(),
+    });
+    let copy_count = Arc::new(AtomicUsize::new(0));
+    let observed_count = copy_count.clone();
+    edit_items(&mut simulation, move |item| {
+        match item {
+            Item::ShardBatch { batch, .. } if batch.header == padded.header => {
+                _ = observed_count.fetch_add(1, Ordering::Relaxed)
+            }
+            Item::ShardBatch { batch, is_offer: true } if batch.header.shard == shard => {
+                *batch = padded.clone()
+            }
+            _ => {}
+        }
+        true
+    });
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    run_binding_round(&mut simulation, &nodes);
+    assert_total(&mut simulation, 0..NODE_COUNT, 192.0);
+    assert_eq!(copy_count.load(Ordering::Relaxed), 0);
+}
