@@ -2,11 +2,19 @@
 
 use crate::environment::Environment;
 use crate::time::Duration;
+use crate::wire::{Proposal, UsedCycles};
 use crate::{Instant, Mesh};
 
 /// Returns the share of the workflow's deadline that a full poll may spend on late records.
 pub(crate) fn get_grace_limit(mesh: &Mesh) -> Duration {
     mesh.get_policy().deadline / 7
+}
+
+/// Returns whether a full poll waits for its late shards and regions although the workflow's deadline passes. That holds in a
+/// mesh with collecting sites while `latest` has bound no cycle: every input is new, so a late source is usually only slow,
+/// and closing without it costs a second round.
+pub(crate) fn awaits_late_sources(mesh: &Mesh, latest: &Proposal) -> bool {
+    mesh.has_collecting_sites() && latest.used_cycles == UsedCycles::default()
 }
 
 /// Returns whether a poll goes on after a provisional record, since the next one may be lost. In a period shorter than the

@@ -10,7 +10,8 @@ use super::triggers::has_window_reading;
 use crate::aggregator::Gather;
 use crate::environment::Environment;
 use crate::log::poll_times::{
-    compute_lead, compute_remaining_time, get_grace_limit, get_shard_grace, polls_provisional,
+    awaits_late_sources, compute_lead, compute_remaining_time, get_grace_limit, get_shard_grace,
+    polls_provisional,
 };
 use crate::log::rank::{find_ended_cycle, is_current_full_poll};
 use crate::log::references::Reference;
@@ -233,8 +234,12 @@ impl FullPoll {
             get_shard_grace(context.environment, context.transit_time),
         );
         let Some(time) = self.median_time else { return limit };
-        let quiet_end =
-            self.batch_times.get(&shard).map_or(time, |arrival| (*arrival).max(self.end) + grace * 2);
+        let quiet_end = match awaits_late_sources(context.get_mesh(), context.latest) {
+            true => limit,
+            false => {
+                self.batch_times.get(&shard).map_or(time, |arrival| (*arrival).max(self.end) + grace * 2)
+            }
+        };
         (time + (time - self.end).max(grace)).max(quiet_end.min(limit))
     }
 

@@ -15,6 +15,7 @@ use crate::clock::{is_time_checked, poll_time_check};
 use crate::crypto::{Digest, encode_value};
 use crate::ids::collect_unique_ids;
 use crate::interface::Event;
+use crate::log::awaits_late_sources;
 use crate::rpc::{ProbeTarget, Topic};
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -100,6 +101,7 @@ impl Drafter {
             recovery_time: recoveries.map(find_recovery_time).max(),
             is_rival: find_passed_proposer(runtime).is_some(),
             stage_time,
+            awaits_late_regions: awaits_late_sources(&mesh, runtime.get_latest_proposal()),
         };
         for held in selected.iter().flatten() {
             if !self.forwarded.contains(&held.prefix) {
