@@ -49,7 +49,7 @@ fn interleave_members<'a>(committees: impl Iterator<Item = &'a Committee> + Clon
     members
 }
 
-/// The disjoint sites of one region: the collecting site, then the computing sites. Each can do any job.
+/// The disjoint storing sites of one region: the first site, then the computing sites. Each can do any job.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sites(pub Vec<Committee>);
 

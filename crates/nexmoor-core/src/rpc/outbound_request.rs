@@ -13,7 +13,7 @@ use crate::{NodeId, ZoneId};
 pub(crate) enum ProbeTarget {
     /// The proposers before this one.
     EarlierProposers,
-    /// The members of a region's collecting site before this one.
+    /// The members of a region's first site before this one.
     EarlierMembers(ZoneId),
     /// The leader of a region, from a later site that cannot serve a fetch.
     FirstSite(ZoneId),
@@ -57,7 +57,7 @@ pub(crate) enum Topic {
     Report(NodeId),
     Derive(ZoneId, usize),
     SignDerivation(Digest),
-    /// By the input snapshot, and by whether the collecting site is asked first.
+    /// By the input snapshot, and by whether the region's first site is asked first.
     Advance(Digest, ZoneId, Task, bool),
     /// By the phase.
     Reduce(Digest, ZoneId),

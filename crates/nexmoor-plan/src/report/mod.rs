@@ -36,7 +36,7 @@ pub struct Report<Name = String> {
     pub level_count: usize,
     /// The members of the first root committee.
     pub root_witnesses: Vec<Name>,
-    /// The members of each region's sites, those of the collecting site first.
+    /// The members of each region's storing sites, in the order of those sites.
     pub region_witnesses: Vec<Vec<Name>>,
     /// What each kind of committee tolerates.
     pub committees: Vec<CommitteeReport>,

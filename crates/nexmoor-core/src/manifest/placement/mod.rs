@@ -51,7 +51,7 @@ impl Mesh {
 }
 
 impl Committee {
-    /// Returns the collecting site that a region would have around `anchor`, if there were no other committee.
+    /// Returns the first site that a region would have around `anchor`, if there were no other committee.
     pub fn select_site(mesh: &Mesh, anchor: NodeId) -> Self {
         let size = get_site_size(mesh);
         let shape = Shape::new(anchor, size, Vec::new());
