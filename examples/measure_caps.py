@@ -1,5 +1,5 @@
 """Simulates a scenario with and without caps on its farms and on 10 canals, and prints the figures of
-docs/processors.md. It compares every settled capped allocation with OSQP's, and needs numpy, scipy and osqp."""
+docs/reference/processors.md. It compares every settled capped allocation with OSQP's, and needs numpy, scipy and osqp."""
 
 import argparse
 import csv

@@ -1,4 +1,4 @@
-"""Fleet changes under load, made with the commands of docs/operations.md while agents crash."""
+"""Fleet changes under load, made with the commands of docs/guides/operations.md while agents crash."""
 
 import contextlib
 import json

@@ -66,4 +66,4 @@ an idle agent.
   no time at all.
 - A wait is a POST because `fresh=true` starts rounds, and a page can make a browser send a GET without an `Origin`.
 - The socket's send buffer is 16 KiB, since whatever the kernel queues for a slow reader is stale when it arrives.
-- Routes and the OpenAPI description come from one declaration, and a test compares both with docs/api.md.
+- Routes and the OpenAPI description come from one declaration, and a test compares both with docs/reference/api.md.

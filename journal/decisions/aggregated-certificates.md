@@ -1,7 +1,7 @@
 # Aggregated certificates
 
 A certificate had 66 B for each signer: 199 B for a site, and 727 B for the council. A chain of relays on Wi-SUN moves about 600 B/s, and a round sends about ten certificates in series.
-The [round model](round-layouts.md) predicted that BLS signatures take a round of 4,000 devices from 34 s to 26 s. [The manual](../../docs/certificates.md) describes the result.
+The [round model](round-layouts.md) predicted that BLS signatures take a round of 4,000 devices from 34 s to 26 s. [The manual](../../docs/internals/certificates.md) describes the result.
 
 All times are simulated, for `valley`: the slowest device's time to settle, as the mean of the two warm cycles of seeds 1 to 8 unless stated. The round's layout changed between the tables, so compare only within one.
 

@@ -26,7 +26,7 @@ restarted, while all witnesses must compute the same bits.
 ## How it was measured
 
 The runs use the test driver (a balanced zone tree, no network) on the six distributions of `examples/allocation_sweeps.rs`, with the constants
-edited for each row. Tuning used seeds from 1,000; the table in docs/processors.md uses seeds 0 to 99. The cost is a model: 6 s a sweep plus
+edited for each row. Tuning used seeds from 1,000; the table in docs/reference/processors.md uses seeds 0 to 99. The cost is a model: 6 s a sweep plus
 0.25 s for each 100 bytes in a payload just below the root, averaged over the six distributions. Its floor is 6 s.
 
 Each row changes one thing in the final design. 4,000 devices, 100 runs a distribution. Cells are the share of runs that took one sweep, and

@@ -80,7 +80,7 @@ The test systems have 200 to 500 rows and a right-hand side of both signs.
 
 ## Result
 
-The bounds are 4 to 80,000 times the measured errors; docs/solvers.md has the comparison with SciPy. The
+The bounds are 4 to 80,000 times the measured errors; docs/reference/solvers.md has the comparison with SciPy. The
 reference there is refined in long double, so that its own error is not measured.
 
 ## Against SciPy

@@ -26,7 +26,7 @@ Each left a bug open: [copied tokens](../bugs/rounds/K-A3.md), [a forged invitat
 
 ## Chosen
 
-`nexmoor start` polls the council for nonces that exist only in memory, and the operator signs that list ([F1](../../docs/protocol.md#empty-disks)). The same list admits the empty disks of an epoch,
+`nexmoor start` polls the council for nonces that exist only in memory, and the operator signs that list ([F1](../../docs/internals/protocol.md#empty-disks)). The same list admits the empty disks of an epoch,
 and the added devices of a plan whose council needs them. The plan directory records the start before the list leaves the command, so an interrupted command sends the same list again.
 An epoch with intact disks runs without a list, and a start after a later loss of disks would repeat it. So `start`, and `update-manifest` once it has signed the values, record such an epoch too.
 

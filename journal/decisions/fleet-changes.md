@@ -62,7 +62,7 @@ neighbors, or all responsive ones, run the new manifest.
 ## What a switch must carry
 
 A switch that resets the committees' state loses the inputs of devices that are off, allows a binding round under each manifest, and makes wiped members look new.
-[The protocol](../../docs/manifest-changes.md) has the mechanism.
+[The protocol](../../docs/internals/manifest-changes.md) has the mechanism.
 
 | question | options | choice |
 | --- | --- | --- |

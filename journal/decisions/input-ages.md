@@ -19,7 +19,7 @@ An abstract model ran 3,000 random histories of one device with outages, restart
 | Upper bound, with frequent steps | 0.008% | 8% |
 
 Counting cycles needs no clock, but a night without power adds nothing to it. Measuring more steps cannot tell the two histories above apart.
-I chose the upper bound: an early expiry is listed in the answer and ends with the next reading, whereas a stale reading allocates water and nobody sees it. [The protocol](../../docs/clocks.md#input-ages) states the rules.
+I chose the upper bound: an early expiry is listed in the answer and ends with the next reading, whereas a stale reading allocates water and nobody sees it. [The protocol](../../docs/internals/clocks.md#input-ages) states the rules.
 
 ## What the model did not show
 

@@ -66,7 +66,7 @@ and gain under 2. The warm start of the next cycle then gives 30.3 s and 33 kB.
 
 ## What is still slow
 
-[The manual](../../docs/solvers.md#measurements) has the figures. At 4,000 devices the allocation reaches the slowest device after about 30 s, so no iteration on the devices can meet a deadline of 30 s.
+[The manual](../../docs/reference/solvers.md#measurements) has the figures. At 4,000 devices the allocation reaches the slowest device after about 30 s, so no iteration on the devices can meet a deadline of 30 s.
 The iteration then takes about 10 s, and the commits, the conclusion and the second outcome take the rest. A neighbor cannot catch a consistent bias, as that looks like another right-hand side.
 
 ## The grid of processes

@@ -116,7 +116,7 @@ python3 examples/measure_iterations.py SCENARIO_DIRECTORY [--stage admm] [--cycl
 On a 16 x 16 grid of processes that share 8 cores (AMD EPYC, loopback, no radio limit), the slowest device settles after these times with the protocol of commit 7fad743. They are medians of three runs of
 `python3 benchmarks/grid_iterations.py target/release/nexmoor`.
 
-| `push_sum` | `push_flow` | [`jacobi`](../../docs/solvers.md#methods) | `jacobi` without echo cancellation |
+| `push_sum` | `push_flow` | [`jacobi`](../../docs/reference/solvers.md#methods) | `jacobi` without echo cancellation |
 | --- | --- | --- | --- |
 | 10.2 s | 9.6 s | 4.7 s | 7.3 s |
 

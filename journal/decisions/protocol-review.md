@@ -1,6 +1,6 @@
 # Review and model checking of the protocol
 
-**Problem.** The author of [the specification](../../docs/protocol.md) also wrote the code. A model that wrote neither read both against the design, looking for schedules that give a wrong or
+**Problem.** The author of [the specification](../../docs/internals/protocol.md) also wrote the code. A model that wrote neither read both against the design, looking for schedules that give a wrong or
 second result, lose an input, exhaust memory, or let one corrupt device stop the rounds. It then model-checked the rules. The review of the replicated registers is in the history of this file.
 
 ## Findings

@@ -38,7 +38,7 @@ The tests compare every value and both bounds with exact rational arithmetic. A 
 - A quota 3.5e-18 above the minimums, under proportional fairness, had the bound 3.3e-6. The sweep counted the upstream error of upper limits that no share
   reached in the window. It now counts only the operands of the clamp that can be active, and a surplus far below the target error needs no price at all.
 - With moistures 0.2 and 0.4, the only demand lies at the very foot of its ramp, and the exact share is 1e-16 of its range. The mean's last bit decides it, so no bound can hold at
-  1e-6 while an upstream value is one `f64`. That answer stays partial, and docs/processors.md states the limit.
+  1e-6 while an upstream value is one `f64`. That answer stays partial, and docs/reference/processors.md states the limit.
 
 Exact arithmetic has one surprise: 0.1 + 0.2 exceeds 0.3, so those minimums would be infeasible under that quota. The allocation treats a relative difference of two
 machine epsilons as equality.

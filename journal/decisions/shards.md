@@ -1,6 +1,6 @@
 # How do 500 records reach a region's summary?
 
-[Collecting records](../../docs/collection.md) describes the result. Figures are for `valley` on Wi-SUN, in seconds from the end of the input window.
+[Collecting records](../../docs/internals/collection.md) describes the result. Figures are for `valley` on Wi-SUN, in seconds from the end of the input window.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Finishing the round in the summaries
 
 **Problem.** After the summaries, the allocation and the solve took a phase each. In a trace of 4,000 devices on Wi-SUN, those two phases lasted from 40 to 66 s of an 85 s round.
-[The manual](../../docs/speculation.md) describes the mechanism. This entry has the options and the measurements.
+[The manual](../../docs/internals/speculation.md) describes the mechanism. This entry has the options and the measurements.
 
 ## Each step's own gain
 

@@ -7,7 +7,7 @@ import pytest
 import nexmoor
 from nexmoor.binary import run_command
 
-MANUAL_PATH = Path(__file__).parents[2] / "docs" / "python.md"
+MANUAL_PATH = Path(__file__).parents[2] / "docs" / "reference" / "python.md"
 
 
 def test_a_simulation_with_loss_settles_on_the_central_solution(irrigation):

@@ -110,7 +110,7 @@ def test_the_files_of_the_model_are_unchanged(tmp_path):
 
 
 def test_the_example_of_the_manual_writes_the_aquifer_files(tmp_path, monkeypatch):
-    manual = (Path(__file__).parents[2] / "docs" / "modflow.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs" / "guides" / "modflow.md").read_text()
     wells = Valley().list_wells(Valley().write_model(tmp_path / "model"))
     monkeypatch.chdir(tmp_path)
     lines = (f"{well.device},{well.x},{well.y}\n" for well in wells)

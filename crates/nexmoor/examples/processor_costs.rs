@@ -1,4 +1,4 @@
-//! Prints the time and traffic of each processor on simulated meshes, as the table in docs/processors.md.
+//! Prints the time and traffic of each processor on simulated meshes, as the table in docs/reference/processors.md.
 //!
 //! `cargo run --release --example processor_costs -- [FILTER]` runs the rows whose label contains FILTER.
 

@@ -1,4 +1,4 @@
-//! Checks that docs/tutorial.md lists this crate's code, and that its commands give the exact noise map.
+//! Checks that docs/guides/tutorial.md lists this crate's code, and that its commands give the exact noise map.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::read_to_string;
@@ -8,7 +8,7 @@ use std::process::Command;
 use nexmoor::testbed::scenario::Scenario;
 use serde_json::Value;
 
-const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../docs/guides/tutorial.md");
 const NODE_COUNT: usize = 16;
 
 /// Returns the district's level, each device's smoothed level and the mean spectrum, computed centrally.
@@ -106,7 +106,10 @@ fn the_listings_are_the_source() {
     let listings: Vec<_> = blocks.filter(|(language, _)| *language != "sh").collect();
     assert_eq!(listings.len(), paths.len());
     for ((_, listing), path) in listings.into_iter().zip(paths) {
-        assert!(read_to_string(path).unwrap().ends_with(listing), "docs/tutorial.md differs from {path}");
+        assert!(
+            read_to_string(path).unwrap().ends_with(listing),
+            "docs/guides/tutorial.md differs from {path}"
+        );
     }
 }
 

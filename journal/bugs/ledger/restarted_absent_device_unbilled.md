@@ -11,7 +11,7 @@ Found by a model tester on running agents. An agent restarted during a link outa
 | history | the client | the correct bill |
 | --- | --- | --- |
 | 1 | has lost power too, has no checkpoint on that cycle, and so must skip the round | 0 |
-| 2 | has kept running, and delivers the round against the [client's rules](../../../docs/api.md#the-binding-round) | the allocation |
+| 2 | has kept running, and delivers the round against the [client's rules](../../../docs/reference/api.md#the-binding-round) | the allocation |
 
 The agent sees the same requests, so no receipt can differ. Billing the offer only moves the error to history 1, in which the client follows the rules. Not offering the round breaks the promise that a device which restarts within a cycle still gets it. A fix needs clients that report their deliveries, and the API has no such request.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An empty disk draws and stores a nonce for its report, and the succession's proposal lists the nonces of its council. An invited disk votes only for a proposal that lists it, and counts as complete only once such a proposal is decided. That decision is younger than the disk, so the disk has all later votes.
 
-**What remains.** A corrupt proposer can invite a wiped member to a new proposal for the succession's own round. The member's history is the same as if it had been wiped before the epoch, in which case it must vote. Only a signature of the operator on its nonce would tell them apart. The [assumptions](../../../docs/guarantees.md#assumptions) state this.
+**What remains.** A corrupt proposer can invite a wiped member to a new proposal for the succession's own round. The member's history is the same as if it had been wiped before the epoch, in which case it must vote. Only a signature of the operator on its nonce would tell them apart. The [assumptions](../../../docs/reference/guarantees.md#assumptions) state this.
 
 **Test.** `a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch`.
 

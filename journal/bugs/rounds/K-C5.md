@@ -4,6 +4,6 @@ Found by a model, by reading the project's records. The state below is by readin
 
 **Symptom.** A corrupt device can read every input of a region. The [review of the protocol](../../decisions/protocol-review.md#open) lists it.
 
-**Cause.** `serve_dependency` in `crates/nexmoor-core/src/protocol/roles.rs` sends a table to any device that names its hash. The [archive](../../../docs/archive.md#the-archive) serves tables to any device too, since a recorder works through any agent.
+**Cause.** `serve_dependency` in `crates/nexmoor-core/src/protocol/roles.rs` sends a table to any device that names its hash. The [archive](../../../docs/internals/archive.md#the-archive) serves tables to any device too, since a recorder works through any agent.
 
-**State.** Only the budget for fetches limits it. The [guarantees](../../../docs/guarantees.md) promise no secrecy between devices. No fix was attempted for this entry, and it has no test of its own.
+**State.** Only the budget for fetches limits it. The [guarantees](../../../docs/reference/guarantees.md) promise no secrecy between devices. No fix was attempted for this entry, and it has no test of its own.

@@ -6,7 +6,7 @@ Found by a model, by reading the project's records.
 
 **Cause.** By that entry, shortest-path searches stay local only in a geometric graph, as a radio mesh is, and a parsed TOML document takes up to 800 times its size.
 
-**State.** Both inputs are still within the [limits](../../../docs/configuration.md#limits). No fix was attempted.
+**State.** Both inputs are still within the [limits](../../../docs/reference/configuration.md#limits). No fix was attempted.
 
 **Measured** by a model: the CPU time of `nexmoor plan` on 4f0df1f, on saturated cores.
 

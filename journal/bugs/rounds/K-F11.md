@@ -8,4 +8,4 @@ The README lacked those and three stalls. The journal gave 25 to 55 s for `storm
 **Cause.** Open findings were spread over the journal and the manual, with no common list.
 
 **State.** Each of the five has its entry. The README's [known issues](../../../docs/known-issues.md) list those that are open, and the assumptions now refer to that list.
-The journal's figures are those of the code at the time. docs/iterations.md has no table of times any more; the age of the table in docs/links.md was not checked. No test covers this.
+The journal's figures are those of the code at the time. docs/reference/iterations.md has no table of times any more; the age of the table in docs/reference/links.md was not checked. No test covers this.

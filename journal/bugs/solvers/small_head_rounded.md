@@ -16,7 +16,7 @@ The floor excuses only rounding. `error_bound` is the true relative bound whenev
 
 ### Why the floor cannot go entirely
 
-A head is a sum of terms of both signs. The right-hand side `recharge - share` is already rounded, by 1e-16 of its size, and an upstream share is known only within a bound. So the computed head has an absolute error above 0, while the exact head can be 0 or arbitrarily close to it. No precision gives that a relative bound, short of exact rational arithmetic through every stage. The choice is to keep such a device partial for ever, and every stage that reads it, or to settle it with an absolute bound. We settle it, and [the API's page](../../../docs/api.md#error-bounds) says for which elements.
+A head is a sum of terms of both signs. The right-hand side `recharge - share` is already rounded, by 1e-16 of its size, and an upstream share is known only within a bound. So the computed head has an absolute error above 0, while the exact head can be 0 or arbitrarily close to it. No precision gives that a relative bound, short of exact rational arithmetic through every stage. The choice is to keep such a device partial for ever, and every stage that reads it, or to settle it with an absolute bound. We settle it, and [the API's page](../../../docs/reference/api.md#error-bounds) says for which elements.
 
 ### Earlier manifests
 

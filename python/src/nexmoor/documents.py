@@ -1,4 +1,4 @@
-"""The documents of the agent's HTTP API, as immutable objects. docs/api.md describes each field."""
+"""The documents of the agent's HTTP API, as immutable objects. docs/reference/api.md describes each field."""
 
 import base64
 from dataclasses import dataclass, fields

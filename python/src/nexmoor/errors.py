@@ -12,7 +12,7 @@ class NoReplyError(NexmoorError):
 
 
 class RefusedError(NexmoorError):
-    """The agent replied with the 4xx or 5xx `status`. docs/api.md lists each `code`."""
+    """The agent replied with the 4xx or 5xx `status`. docs/reference/api.md lists each `code`."""
 
     def __init__(self, message: str, status: int, code: str, field: str | None) -> None:
         super().__init__(message)

@@ -41,7 +41,7 @@ type Routes = OpenApiRouter<AgentHandle>;
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Nexmoor agent", description = "The local API of one device. docs/api.md is its manual."),
+    info(title = "Nexmoor agent", description = "The local API of one device. docs/reference/api.md is its manual."),
     security((), ("token" = [])),
     // `IntoResponses` registers no schema.
     components(schemas(crate::types::SubmissionReport))

@@ -1,7 +1,7 @@
 //! This device's view of which peers have failed, from which it selects leaders, signers and routes.
 //!
 //! The view is local and may be wrong, so it affects only speed. An eviction needs the root's certified evidence (R1 in
-//! `docs/protocol.md`). `docs/failures.md` describes each source of evidence.
+//! `docs/internals/protocol.md`). `docs/internals/failures.md` describes each source of evidence.
 
 mod disk_faults;
 mod disk_monitor;

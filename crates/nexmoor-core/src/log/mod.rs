@@ -1,6 +1,6 @@
 //! Takes a device's input into the log: from its record, through a batch and a summary, to the root.
 //!
-//! Invariant: a changed table reaches the root only once two sites have stored it (T3 in `docs/protocol.md`).
+//! Invariant: a changed table reaches the root only once two sites have stored it (T3 in `docs/internals/protocol.md`).
 
 mod acknowledgment;
 mod batches;

@@ -1,7 +1,7 @@
 //! The first decision of a log that has predecessors. It stops their councils and takes over their state.
 //!
 //! Invariant: until a device holds that decision, it votes on nothing else and keeps its earlier tables.
-//! `docs/protocol.md` has the argument.
+//! `docs/internals/manifest-changes.md` has the argument.
 
 mod collector;
 mod derivation;

@@ -2,7 +2,7 @@
 //! repeats it.
 //!
 //! Invariant: a selected checkpoint is that of the last decision of the earlier logs, or of a valid proposal for the
-//! round after it (M1 and M2 in `docs/protocol.md`).
+//! round after it (M1 and M2 in `docs/internals/manifest-changes.md`).
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;

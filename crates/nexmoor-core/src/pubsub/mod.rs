@@ -1,4 +1,4 @@
-//! Plain pubsub for applications: its limits, values and errors. `docs/pubsub.md` is its manual.
+//! Plain pubsub for applications: its limits, values and errors. `docs/reference/pubsub.md` is its manual.
 //!
 //! Each (publisher, tag) has one slot, and the versions that a device delivers from it never decrease.
 

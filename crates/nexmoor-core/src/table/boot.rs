@@ -1,7 +1,7 @@
 //! The device's side of the record rules: what one boot may claim in a record, and what it takes from the table.
 //!
 //! Invariant: a record lists only earlier boots, and its ancestry covers only inputs that the disk's input is at least
-//! as new as (T1 and T2 in `docs/protocol.md`).
+//! as new as (T1 and T2 in `docs/internals/protocol.md`).
 
 use alloc::vec::Vec;
 

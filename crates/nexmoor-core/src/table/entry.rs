@@ -1,6 +1,6 @@
 //! One device's entry, and the rules by which a record changes it.
 //!
-//! Invariant: neither the record version nor the input ever goes back in real time (T1 and T2 in `docs/protocol.md`).
+//! Invariant: neither the record version nor the input ever goes back in real time (T1 and T2 in `docs/internals/protocol.md`).
 
 use alloc::vec::Vec;
 

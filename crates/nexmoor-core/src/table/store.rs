@@ -1,7 +1,7 @@
 //! The tables on a member's disk.
 //!
 //! Invariant: a table that the member has signed stays until its round is decided, and then for as long as the latest
-//! decision or the latest binding one names it (T3 in `docs/protocol.md`).
+//! decision or the latest binding one names it (T3 in `docs/internals/protocol.md`).
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;

@@ -1,4 +1,4 @@
-//! Exhaustive checks of the rules in `docs/protocol.md`, on the product's types.
+//! Exhaustive checks of the rules in `docs/internals/protocol.md`, on the product's types.
 //!
 //! A vote or a delivery is an action that the checker may take at any time or never, which covers lost, late and
 //! repeated messages, partitions and crashed members. Leaders are arbitrary, and a corrupt member's signature is on every

@@ -181,7 +181,8 @@ fn the_openapi_description_the_routes_and_the_manual_agree() {
         let methods = operations.as_object().unwrap().keys();
         described_routes.extend(methods.map(|method| format!("{} {path}", method.to_uppercase())));
     }
-    let manual = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/api.md")).unwrap();
+    let manual =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/api.md")).unwrap();
     let first_cells = manual.lines().filter_map(|line| line.strip_prefix("| `")?.split('`').next());
     let mut documented_routes: Vec<_> = first_cells.filter(|cell| cell.contains(" /")).collect();
     described_routes.sort();

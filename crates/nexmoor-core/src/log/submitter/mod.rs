@@ -1,7 +1,7 @@
 //! Decides when this device signs a record, and to whom and how often it sends the latest one.
 //!
 //! No safety property rests on this module: [`Client`](super::Client) decides what a record states and what an outcome
-//! acknowledges. `docs/protocol.md` has the state diagram.
+//! acknowledges. `docs/internals/protocol.md` has the state diagram.
 
 mod stall;
 #[cfg(test)]
