@@ -81,6 +81,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is a MODFLOW model imported? | [modflow-import](decisions/modflow-import.md) |
 | How is each cycle recorded? | [ledger](decisions/ledger.md), [ledger-file](decisions/ledger-file.md) |
 | What does the dashboard draw and claim? | [dashboard](decisions/dashboard.md), [dashboard-sources](decisions/dashboard-sources.md) |
+| How do results reach an MQTT broker? | [mqtt](decisions/mqtt.md) |
 | How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
 | Which ambiguous files are refused? | [refusing-to-guess](decisions/refusing-to-guess.md) |
 | Which surveyed links are kept? | [survey-pruning](decisions/survey-pruning.md) |

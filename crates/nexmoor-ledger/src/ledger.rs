@@ -23,7 +23,7 @@ use crate::{CycleRow, DeviceRow, LedgerError, LedgerManifest};
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CACHED_MANIFEST_COUNT: usize = 2;
 /// A rollback issues a version again. The column `version` of each further manifest with that version is this much higher.
-const VERSION_KEY_STEP: u64 = 1 << 32;
+pub(crate) const VERSION_KEY_STEP: u64 = 1 << 32;
 /// The most memory for the rows of one cycle in one table.
 const MAX_CYCLE_BYTES: usize = 128 << 20;
 
@@ -254,7 +254,11 @@ impl Ledger {
     }
 
     /// Returns the rows of `cycles` that `clause` selects, without their parameters.
-    fn select_cycles(&self, clause: &str, parameters: impl Params) -> Result<Vec<CycleRow>, LedgerError> {
+    pub(crate) fn select_cycles(
+        &self,
+        clause: &str,
+        parameters: impl Params,
+    ) -> Result<Vec<CycleRow>, LedgerError> {
         let query = format!("SELECT {} FROM cycles WHERE {clause}", quote_columns(&CYCLE_COLUMNS));
         self.query_rows(&query, parameters, CycleRow::read_row)
     }

@@ -3,6 +3,7 @@
 //! A [`Recorder`] fetches each round through any agent, verifies and recomputes it, and stores it in a [`Ledger`],
 //! together with the devices' signed reports of what they have delivered.
 
+mod changes;
 mod connection;
 mod corrections;
 mod export;
@@ -29,6 +30,7 @@ mod writer;
 
 use std::path::PathBuf;
 
+pub use self::changes::{ReportCursor, VolumeChanges};
 pub use self::export::{
     BillingPeriod, ExportOptions, ExportReport, Grouping, UnconfirmedCycle, export_csv, format_time,
     parse_time,

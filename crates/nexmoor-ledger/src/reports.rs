@@ -55,6 +55,15 @@ pub(crate) fn get_entry_cycles(entry: &Entry) -> RangeInclusive<u64> {
     entry.cycle..=entry.cycle.saturating_add(u64::from(cycle_count) - 1)
 }
 
+fn decode_report_row(
+    (number, device, farm, content): (i64, String, String, Vec<u8>),
+) -> Result<StoredReport, LedgerError> {
+    let signed: SignedReport = decode_value(&content).ok_or_else(|| {
+        LedgerError::Invalid(format!("delivery report {number} is malformed; run `nexmoor verify`"))
+    })?;
+    Ok(StoredReport { number, device, farm, report: signed.get_report().clone() })
+}
+
 fn encode_boot(report: &DeliveryReport) -> Vec<u8> {
     [&report.device[..], &report.boot].concat()
 }
@@ -186,13 +195,13 @@ impl Ledger {
         );
         let rows =
             self.query_cycle_rows(&query, cycle, |row| <(i64, String, String, Vec<u8>)>::try_from(row))?;
-        let decode_row = |(number, device, farm, content): (_, _, _, Vec<u8>)| {
-            let signed: SignedReport = decode_value(&content).ok_or_else(|| {
-                LedgerError::Invalid(format!("delivery report {number} is malformed; run `nexmoor verify`"))
-            })?;
-            Ok(StoredReport { number, device, farm, report: signed.get_report().clone() })
-        };
-        rows.into_iter().map(decode_row).collect()
+        rows.into_iter().map(decode_report_row).collect()
+    }
+
+    /// Returns the report with `number`, without verifying it.
+    pub(crate) fn read_report(&self, number: u64) -> Result<StoredReport, LedgerError> {
+        let query = "SELECT number, device, farm, content FROM delivery_reports WHERE number = ?";
+        decode_report_row(self.connection.query_row(query, [number], |row| row.try_into())?)
     }
 
     /// Returns those of `cycles` in which a report may state a volume, ascending.

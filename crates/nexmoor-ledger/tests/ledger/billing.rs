@@ -157,6 +157,33 @@ fn a_deleted_report_lowers_no_bill_below_its_bounds() {
 }
 
 #[test]
+fn a_late_report_changes_its_own_cycle_and_the_one_that_had_recovered_its_volume() {
+    let (_, file, _) = record_valve();
+    let earlier = file.copy_and_alter(
+        "DELETE FROM delivery_reports WHERE previous_total < total;
+        DELETE FROM delivery_ranges WHERE report NOT IN (SELECT number FROM delivery_reports)",
+    );
+    let later = file.copy_and_alter(
+        "UPDATE delivery_reports SET number = number + 1000 WHERE previous_total < total;
+        UPDATE delivery_ranges SET report = report + 1000 WHERE report NOT IN (SELECT number FROM delivery_reports)",
+    );
+    let (ledger, cursor) = (later.open_ledger(), earlier.open_ledger().find_last_report().unwrap());
+    let changes = ledger.list_volume_changes(cursor).unwrap();
+    let mut changed_count = 0;
+    for (index, row) in ledger.list_cycles(0.0..f64::MAX).unwrap().iter().enumerate() {
+        let [before, after] = [&earlier, &later].map(|file| read_device(file, index, VALVE));
+        if before.volumes != after.volumes {
+            assert!(changes.devices_by_cycle[&row.cycle].contains(&(after.device, after.farm)));
+            changed_count += 1;
+        }
+    }
+    assert_eq!(changed_count, 2);
+    assert_eq!(ledger.list_volume_changes(changes.cursor).unwrap().cursor, None);
+    // A file that lacks the cursor's report is read from its start.
+    assert_eq!(earlier.open_ledger().list_volume_changes(changes.cursor).unwrap().cursor, cursor);
+}
+
+#[test]
 fn a_running_recorder_fetches_the_reports_that_a_restored_ledger_lacks() {
     let (mut simulation, file) =
         (Simulation::new(&build_short_scenario(9, 1, 300.0), 1).unwrap(), TemporaryLedger::new());

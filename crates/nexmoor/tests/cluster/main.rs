@@ -7,5 +7,6 @@ mod farms;
 mod harness;
 mod ledger;
 mod ledger_output;
+mod mqtt;
 mod run;
 mod up;

@@ -69,7 +69,7 @@ fn format_event(event: &RecorderEvent) -> String {
 }
 
 /// Prints a line to standard error. The log may be on a full disk, which must not end the recording.
-fn print_notice(text: &str) {
+pub(super) fn print_notice(text: &str) {
     let _ = writeln!(io::stderr(), "{text}");
 }
 

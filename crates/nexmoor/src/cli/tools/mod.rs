@@ -9,6 +9,7 @@ mod generate;
 mod input_files;
 mod interruption;
 mod ledger;
+mod mqtt;
 mod offline_signing;
 mod plan;
 mod plan_directory;
@@ -50,6 +51,8 @@ enum Command {
     Export(ledger::ExportArguments),
     /// Check a ledger against the manifest, and recompute it
     Verify(ledger::VerifyArguments),
+    /// Publish the results, deliveries and problems of a ledger to an MQTT broker, as they are recorded
+    Mqtt(mqtt::Arguments),
     /// Run a scenario in virtual time, with the real agents and a modelled radio
     Simulate(simulate::Arguments),
     /// Solve a sparse system from Matrix Market files on a local mesh
@@ -83,6 +86,7 @@ impl Command {
             Self::Record(arguments) => ledger::record_rounds(arguments, context),
             Self::Export(arguments) => ledger::export_ledger(arguments, context),
             Self::Verify(arguments) => ledger::verify_ledger(arguments, context),
+            Self::Mqtt(arguments) => mqtt::run_command(arguments),
             Self::Simulate(arguments) => simulate::run_command(arguments, context),
             Self::Solve(arguments) => solve::run_command(arguments, context),
             Self::Generate(arguments) => generate::run_command(arguments, context),

@@ -1,0 +1,92 @@
+//! What the broker has acknowledged. A cursor file that is out of date causes duplicates, and no loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::path::Path;
+
+use nexmoor_ledger::{Ledger, LedgerError, ReportCursor};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::MqttError;
+
+/// How many published cycles are watched for corrections and for filled gaps: a week of five-minute cycles.
+const MAX_TRACKED_CYCLE_COUNT: usize = 2016;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    /// The round of an earlier cycle is not published.
+    first_cycle: u64,
+    /// The published revision of each cycle from `first_cycle` on.
+    revisions: BTreeMap<u64, u64>,
+    /// The round and the cycle of the retained messages.
+    pub retained_round: Option<(u64, u64)>,
+    /// The devices' topics that have a retained message.
+    pub retained_topics: BTreeSet<String>,
+    pub last_report: Option<ReportCursor>,
+}
+
+fn convert_error(path: &Path, error: io::Error) -> MqttError {
+    MqttError::Cursor { path: path.into(), cause: error.to_string() }
+}
+
+impl Cursor {
+    /// Returns a cursor that skips the reports of `ledger`, and the cycles before its latest.
+    pub fn skip_history(ledger: &Ledger) -> Result<Self, LedgerError> {
+        let first_cycle = ledger.find_latest_cycle()?.map_or(0, |row| row.cycle);
+        Ok(Self { first_cycle, last_report: ledger.find_last_report()?, ..Self::default() })
+    }
+
+    /// Returns `None` if there is no file at `path`.
+    pub fn read_file(path: &Path) -> Result<Option<Self>, MqttError> {
+        match std::fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(|error| convert_error(path, error)),
+        }
+    }
+
+    pub fn write_file(&self, path: &Path) -> Result<(), MqttError> {
+        let replace_file = || {
+            let mut file = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
+            file.write_all(&serde_json::to_vec(self)?)?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+            Ok(())
+        };
+        replace_file().map_err(|error| convert_error(path, error))
+    }
+
+    /// Returns the first cycle that is new or corrected, with its revision.
+    pub fn find_changed_cycle(&self, ledger: &Ledger) -> Result<Option<(u64, u64)>, LedgerError> {
+        let revisions = ledger.list_revisions(self.first_cycle, MAX_TRACKED_CYCLE_COUNT + 1)?;
+        Ok(revisions.into_iter().find(|(cycle, revision)| self.revisions.get(cycle) != Some(revision)))
+    }
+
+    pub fn mark_published(&mut self, cycle: u64, revision: u64) {
+        self.revisions.insert(cycle, revision);
+        if self.revisions.len() > MAX_TRACKED_CYCLE_COUNT
+            && let Some((oldest_cycle, _)) = self.revisions.pop_first()
+        {
+            self.first_cycle = oldest_cycle + 1;
+        }
+    }
+
+    /// Makes the cycle of the retained messages count as changed, since a restarted broker may have lost them.
+    pub fn invalidate_retained_cycle(&mut self) {
+        if let Some((_, cycle)) = self.retained_round {
+            self.revisions.remove(&cycle);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tracks_a_bounded_number_of_cycles() {
+        let mut cursor = Cursor::default();
+        (0..MAX_TRACKED_CYCLE_COUNT as u64 + 10).for_each(|cycle| cursor.mark_published(cycle, 1));
+        assert_eq!((cursor.first_cycle, cursor.revisions.len()), (10, MAX_TRACKED_CYCLE_COUNT));
+    }
+}
