@@ -80,6 +80,33 @@ Sizes for that last layout:
 
 We expected 10,000 devices to need a level between the regions and the root. It only lowers the busiest device's bytes, from 156 to 126 kB.
 
+## The product against the model
+
+The steps were built side by side, so each entry measures its own step on the code of its time, and the gains do not add up.
+
+| step | entry |
+| --- | --- |
+| 1, and the deltas of 3 | [shards](shards.md) |
+| 2 and 6 | [calls-and-signers](calls-and-signers.md), [site-placement](site-placement.md) |
+| the outcomes of 3 | [outcomes](outcomes.md) |
+| 4, 7 and the forecast | [speculation](speculation.md) |
+| 5 | [aggregated-certificates](aggregated-certificates.md) |
+| not in the plan | [lazy-acknowledgments](lazy-acknowledgments.md), [hop-costs](hop-costs.md) |
+
+Together they took `valley` at 4,000 devices (seeds 101 to 103) from 74 to 143 s down to 23 to 31 s in later cycles, and 30 to 43 s in [the first](first-cycle.md). The model gives 21 s.
+It was wrong about two things. It has no device that turns corrupt while it holds a seat, so its chains of signers looked better than dense sites. And it assumed that the link was settled, while lazy acknowledgments gained as much as a step.
+
+One seed (9201) of the other cases, before the wait for late shards, shows what the layout alone does not fix:
+
+| case | worst cycle |
+| --- | --- |
+| `valley`, 4,000, on `ideal`; `hopping` without MAC retries; 50 kbit/s | 11.4; 34.4; 36.4 s |
+| `valley`, 1,000, on `shared` | 45.3 s |
+| Wi-SUN, 4,000: `steady`; `storm` | 47.3; 93.2 s |
+| Wi-SUN, `valley`, 10,000 | 110.8 s |
+| Wi-SUN, `field`, 4,000 | 23% on time |
+| Jacobi: Wi-SUN, 1,000; `ideal`, 4,000 | 141; 48.9 s |
+
 ## What failed
 
 - A decision that floods every link at once takes 15.8 s alone, against 4.5 s along a tree, and the round 28.5 s against 21.2 s.
