@@ -12,7 +12,7 @@ use serde::Serialize;
 
 pub use self::critical_path::PathStep;
 use super::Simulation;
-use super::trace::{DeviceTrace, TraceEvent, resolve_fragments};
+use super::trace::{DeviceTrace, TraceEvent, format_traces, resolve_fragments};
 use crate::check::{Cycle, Percentiles};
 use crate::history::{AnswerEvent, HistoryEvent};
 use crate::scenario::Scenario;
@@ -84,6 +84,9 @@ pub struct RoundAccount {
     pub busiest_devices: Vec<DeviceTraffic>,
     /// The traffic of all honest devices.
     pub mesh_messages: BytesByKind,
+    /// With [`SimulationOptions::lists_traced_events`](super::SimulationOptions::lists_traced_events): a row for each event.
+    #[serde(skip)]
+    pub event_rows: Option<String>,
 }
 
 /// Returns when each device settled its last stage in `answers`.
@@ -223,6 +226,7 @@ impl Simulation {
         RoundAccount {
             rounds: summarize_rounds(&traces, &answers, cycle),
             settle_s_by_region,
+            event_rows: self.environment.options.lists_traced_events.then(|| format_traces(cycle, &traces)),
             steps: self.list_steps(&traces, round_end_s),
             critical_path: slowest
                 .map_or_else(Vec::new, |(node, time_s)| critical_path::find_path(&traces, *node, *time_s)),

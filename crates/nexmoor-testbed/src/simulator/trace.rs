@@ -25,6 +25,9 @@ impl ItemId {
 pub(super) struct Transmission {
     pub kind: String,
     pub byte_count: usize,
+    neighbor: NodeId,
+    /// Set for a routed item.
+    item: Option<ItemId>,
     /// Set if the device is the source of a routed item.
     pub own_item: Option<ItemId>,
     /// Set until [`resolve_fragments`] has found the kind.
@@ -32,9 +35,9 @@ pub(super) struct Transmission {
 }
 
 impl Transmission {
-    pub fn new(mesh: &Mesh, message: &Message) -> Self {
+    pub fn new(mesh: &Mesh, neighbor: NodeId, message: &Message) -> Self {
         let envelope = if let Message::Routed(envelope) = message { Some(envelope) } else { None };
-        let own_envelope = envelope.filter(|envelope| envelope.trail.is_empty());
+        let item = envelope.map(|envelope| ItemId::compute(&envelope.item));
         let fragment = match envelope.map(|envelope| &envelope.item) {
             Some(Item::Fragment(fragment)) => Some(Box::new(fragment.clone())),
             _ => None,
@@ -42,7 +45,9 @@ impl Transmission {
         Self {
             kind: describe_kind(message),
             byte_count: message.encode(mesh).len(),
-            own_item: own_envelope.map(|envelope| ItemId::compute(&envelope.item)),
+            neighbor,
+            item,
+            own_item: item.filter(|_| envelope.is_some_and(|envelope| envelope.trail.is_empty())),
             fragment,
         }
     }
@@ -88,6 +93,26 @@ impl TraceEvent {
 
 /// The events of one device with their times, in causal order.
 pub(super) type DeviceTrace = Vec<(f64, TraceEvent)>;
+
+/// Returns the rows of `traces` in the format of `nexmoor simulate --trace-file`, which `docs/guides/testbed.md` describes.
+pub(super) fn format_traces(cycle: usize, traces: &[DeviceTrace]) -> String {
+    let format_event = |event: &TraceEvent| match event {
+        TraceEvent::Transmission(Transmission { kind, byte_count, neighbor, item, own_item, .. }) => {
+            let (action, id) = (own_item.map_or("relay", |_| "send"), item.map_or(0, |id| id.0));
+            format!("{action}\t{kind}\t{}\t{byte_count}\t{id:x}\t", neighbor.0)
+        }
+        TraceEvent::Arrival(Arrival { kind, item, source, hop_count, byte_count }) => {
+            format!("arrive\t{kind}\t{}\t{byte_count}\t{:x}\t{hop_count}", source.0, item.0)
+        }
+        TraceEvent::LocalCause(cause) => format!("local\t{cause}\t\t\t\t"),
+        TraceEvent::Proposal(round) => format!("local\tproposal {}\t\t\t\t", round.0),
+    };
+    let events =
+        traces.iter().enumerate().flat_map(|(index, trace)| trace.iter().map(move |event| (index, event)));
+    events
+        .map(|(index, (time_s, event))| format!("{cycle}\t{time_s:.3}\t{index}\t{}\n", format_event(event)))
+        .collect()
+}
 
 /// Gives each relayed fragment the kind of its item, if the traces hold all of that item's fragments.
 pub(super) fn resolve_fragments(traces: &mut [DeviceTrace]) {

@@ -54,6 +54,9 @@ pub(super) struct Arguments {
     /// Also print each cycle's rounds, the times of their steps, the critical path, and the bytes by kind
     #[arg(long)]
     trace_rounds: bool,
+    /// With --trace-rounds: write every transmission, arrival and timer expiry to this file, as tab-separated values
+    #[arg(long, value_name = "FILE", requires = "trace_rounds")]
+    trace_file: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -117,6 +120,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         counts_messages: arguments.messages,
         traces_timers: arguments.timers,
         traces_rounds: arguments.trace_rounds,
+        lists_traced_events: arguments.trace_file.is_some(),
         has_waiting_clients: true,
         ..SimulationOptions::new(arguments.seed)
     };
@@ -134,6 +138,10 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         .transpose()
         .with_context(describe_history)?
         .map(BufWriter::new);
+    let describe_trace =
+        || format!("cannot write {}", arguments.trace_file.clone().unwrap_or_default().display());
+    let mut trace_file =
+        arguments.trace_file.as_ref().map(File::create).transpose().with_context(describe_trace)?;
 
     let is_checkable = is_irrigation_workflow(&scenario.deployment.workflow);
     let (mut checked_events, mut on_time_counts) = (Vec::new(), Vec::new());
@@ -157,6 +165,11 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         let summary = CycleSummary::compute(&scenario, simulation.get_mesh(), arguments.seed, cycle, &events);
         let account =
             arguments.trace_rounds.then(|| simulation.take_round_account(&scenario, cycle, &events));
+        if let Some((file, rows)) =
+            trace_file.as_mut().zip(account.as_ref().and_then(|account| account.event_rows.as_ref()))
+        {
+            file.write_all(rows.as_bytes()).with_context(describe_trace)?;
+        }
         on_time_counts.push(summary.on_time);
         let is_partial =
             |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if !answer.is_settled());
