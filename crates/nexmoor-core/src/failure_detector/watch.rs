@@ -31,6 +31,14 @@ pub(crate) fn compute_idle_time(mesh: &Mesh, leader: NodeId) -> Duration {
     compute_probe_interval(&mesh.get_manifest().radio) * factor as u32
 }
 
+/// Returns the offset in each `interval` at which `watcher` probes `leader`. Probes that hidden terminals send at the same
+/// time collide on every MAC attempt, and jam the leader meanwhile.
+fn compute_probe_phase(mesh: &Mesh, [watcher, leader]: [NodeId; 2], interval: Duration) -> Duration {
+    let neighbors = mesh.get_neighbors(leader);
+    let index = neighbors.iter().position(|neighbor| neighbor.node == watcher).unwrap_or(0);
+    interval * index as u32 / neighbors.len().max(1) as u32
+}
+
 /// The schedule of the probes.
 #[derive(Default)]
 pub(crate) struct LeaderWatch {
@@ -55,13 +63,14 @@ impl LeaderWatch {
     }
 
     /// Watches the neighbors of `find_leaders` from shortly before the window's end until the binding round `is_complete`, and
-    /// from a handover until `outcome_time` follows it, each for at most `round_timeout`. Returns the time of the next call.
+    /// from a handover until `outcome_time` follows it, each for at most `round_timeout`. `find_leaders` also returns the phase
+    /// of the probes. Returns the time of the next call.
     pub fn advance_watch(
         &mut self,
         (now, position): (Instant, CyclePosition),
         [interval, round_timeout]: [Duration; 2],
         (is_complete, outcome_time): (bool, Instant),
-        find_leaders: impl FnOnce() -> u16,
+        find_leaders: impl FnOnce() -> (u16, Duration),
     ) -> Option<Instant> {
         let start = position.window.saturating_sub(interval * LEAD_INTERVAL_COUNT);
         self.record_time.take_if(|time| *time < outcome_time || now >= *time + round_timeout);
@@ -72,8 +81,11 @@ impl LeaderWatch {
             return (position.elapsed < start).then(|| now + (start - position.elapsed));
         }
         if now >= self.next_time {
-            self.mask = find_leaders();
-            (self.due_mask, self.next_time) = (self.mask, now + interval);
+            let (mask, phase) = find_leaders();
+            let offset = (position.elapsed + interval - phase).as_micros() % interval.as_micros();
+            // The first probe waits for its phase.
+            self.due_mask = if self.mask == 0 && offset > 0 { 0 } else { mask };
+            (self.mask, self.next_time) = (mask, now + (interval - Duration::from_micros(offset as u64)));
         }
         (self.mask != 0).then_some(self.next_time)
     }
@@ -102,7 +114,17 @@ pub(crate) fn watch_leaders(runtime: &mut Runtime, outcomes: &Outcomes) {
         environment.timing.get_round_timeout(),
     ];
     let now = (environment.now, environment.get_cycle_position());
-    if let Some(time) = watch.advance_watch(now, times, progress, || compute_leader_mask(runtime)) {
+    let find_leaders = || {
+        let (mask, mesh) = (compute_leader_mask(runtime), &environment.mesh);
+        let leader = mesh.get_neighbors(environment.node).get(mask.trailing_zeros() as usize);
+        (
+            mask,
+            leader.map_or(Duration::ZERO, |leader| {
+                compute_probe_phase(mesh, [environment.node, leader.node], times[0])
+            }),
+        )
+    };
+    if let Some(time) = watch.advance_watch(now, times, progress, find_leaders) {
         runtime.environment.poll_deadline(Timer::LeaderProbe, time);
     }
     runtime.transport.forwarder.detector.watch = watch;
@@ -124,7 +146,7 @@ mod tests {
             (Instant(0) + elapsed, position),
             [SECOND, SECOND * 30],
             (is_complete, Instant(0) + SECOND * 100),
-            || 0b10,
+            || (0b10, Duration::ZERO),
         );
         (watch.take_due_mask(), time.map(|time| (time - Instant(0)).as_secs()))
     }
@@ -135,6 +157,20 @@ mod tests {
         let steps = [5.0, 17.0, 17.5, 18.0].map(|time_s| advance_watch(&mut watch, time_s, false));
         assert_eq!(steps, [(0, Some(17)), (0b10, Some(18)), (0, Some(18)), (0b10, Some(19))]);
         assert_eq!(advance_watch(&mut watch, 19.0, true), (0, None));
+    }
+
+    #[test]
+    fn each_probe_waits_for_the_phase_of_its_watcher() {
+        let (mut watch, phase) = (LeaderWatch::default(), SECOND / 4);
+        let steps = [17_000, 17_250, 18_300].map(|time_ms| {
+            let (elapsed, window) = (Duration::from_millis(time_ms), SECOND * 20);
+            let position =
+                CyclePosition { cycle: 0, elapsed, is_in_window: true, window, period: SECOND * 300 };
+            let now = (Instant(0) + elapsed, position);
+            let time = watch.advance_watch(now, [SECOND, SECOND * 30], (false, Instant(0)), || (1, phase));
+            (watch.take_due_mask(), time.map(|time| (time - Instant(0)).as_millis()))
+        });
+        assert_eq!(steps, [(0, Some(17_250)), (1, Some(18_250)), (1, Some(19_250))]);
     }
 
     #[test]
