@@ -222,7 +222,7 @@ impl Driver {
     /// Sets the neighbors' addresses from the running manifest.
     pub fn update_neighbors(&mut self) {
         let mesh = self.get_mesh().clone();
-        let neighbors = mesh.get_neighbors(self.get_node()).iter();
+        let neighbors = mesh.get_peers(self.get_node()).iter();
         self.links.set_neighbors(
             neighbors
                 .filter_map(|neighbor| Some((neighbor.node, self.hooks.get_address(&mesh, neighbor.node)?))),
@@ -235,7 +235,7 @@ impl Driver {
         let running = mesh.get_manifest();
         for former in self.agent.list_former_manifests().filter_map(|signed| signed.to_manifest().ok()) {
             let nodes = running.map_nodes(&former);
-            entries.extend(mesh.get_neighbors(self.get_node()).iter().filter_map(|neighbor| {
+            entries.extend(mesh.get_peers(self.get_node()).iter().filter_map(|neighbor| {
                 let address = &former.devices[nodes[neighbor.node.to_index()]?.to_index()].address;
                 let is_unused = running.devices.iter().all(|device| device.address != *address);
                 Some((neighbor.node, address.as_ref().filter(|_| is_unused)?.to_string()))

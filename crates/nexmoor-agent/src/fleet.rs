@@ -464,7 +464,7 @@ impl Driver {
                     council: self.agent.find_decided_council(),
                     restores_devices: options.restore_devices,
                     starts_epoch: options.start_epoch,
-                    has_conflict: (running.get_neighbors(self.get_node()).iter())
+                    has_conflict: (running.get_peers(self.get_node()).iter())
                         .any(|neighbor| !self.agent.list_manifest_conflicts(neighbor.node).is_empty()),
                     may_be_stray: self.fleet.stored.is_none()
                         && self.agent.find_certified_version() != Some(running.get_manifest().version),

@@ -180,8 +180,8 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
     }
     let has_version_mismatch = status.neighbors.iter().any(|neighbor| neighbor.other_link_version.is_some());
     // A wiped council member is out of contact for as long as the log stalls, whatever its radio does.
-    let is_only_stalled =
-        status.is_log_stalled && status.neighbors.iter().all(|neighbor| neighbor.is_responsive);
+    let is_only_stalled = status.is_log_stalled
+        && status.neighbors.iter().all(|neighbor| neighbor.is_responsive || neighbor.is_standby);
     if !status.is_in_contact && !is_only_stalled {
         let has_mismatch = status
             .neighbors
@@ -262,7 +262,7 @@ fn find_neighbor_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
                 ),
                 "Install both devices from the same plan directory.",
             );
-        } else if !neighbor.is_responsive {
+        } else if !neighbor.is_responsive && !neighbor.is_standby {
             add_problem(
                 "neighbor_unresponsive",
                 format!("Neighbor {name} does not respond."),

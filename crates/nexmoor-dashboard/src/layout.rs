@@ -82,6 +82,7 @@ impl Layout {
             radio: deployment.radio,
             devices: devices.collect(),
             links: deployment.links.clone(),
+            standby_links: deployment.standby_links.clone(),
             zones: vec![Zone { children: Vec::new(), members, site: vec![NodeId(0)] }],
             workflow: deployment.workflow.clone(),
         };

@@ -51,6 +51,8 @@ pub struct Deployment {
     pub devices: Vec<DeviceSpec>,
     /// The undirected radio links, each listed once.
     pub links: Vec<Link>,
+    /// Further links, which may appear. `links` must connect the mesh without them.
+    pub standby_links: Vec<Link>,
     /// The radio that all devices use.
     pub radio: Radio,
     /// The workflow's keys for the radio, which a scenario may change.
@@ -84,6 +86,7 @@ impl Deployment {
         Self {
             devices,
             links,
+            standby_links: Vec::new(),
             radio,
             radio_settings,
             workflow,
@@ -178,6 +181,7 @@ impl Deployment {
         let deployment = Self {
             devices: topology.devices,
             links: topology.links,
+            standby_links: topology.standby_links,
             radio: document.radio.build_radio(),
             radio_settings: document.radio,
             workflow: document.workflow,
@@ -205,7 +209,7 @@ impl Deployment {
         if let Some((_, message)) = find_disconnected_device(&names, &self.links) {
             return Err(PlanError::new(message));
         }
-        check_addresses(&self.devices, &self.links)
+        check_addresses(&self.devices, &[&self.links[..], &self.standby_links].concat())
     }
 }
 

@@ -173,6 +173,7 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
         radio: deployment.radio,
         devices: deployment.devices.iter().zip(&keys.devices).map(build_device).collect(),
         links: deployment.links.clone(),
+        standby_links: deployment.standby_links.clone(),
         zones: vec![Zone { children: Vec::new(), members, site: vec![NodeId(0)] }],
         workflow,
     }

@@ -165,7 +165,8 @@ impl WorkingMesh {
     pub fn new(scenario: &Scenario, start_s: f64, end_s: f64) -> Self {
         let mut dead_links = HashSet::new();
         let mut is_faulty = vec![false; scenario.get_node_count()];
-        let mut links: Vec<_> = scenario.deployment.links.iter().map(|link| link.nodes).collect();
+        let all_links = scenario.deployment.links.iter().chain(&scenario.deployment.standby_links);
+        let mut links = Vec::from_iter(all_links.map(|link| link.nodes));
         for fault in scenario.faults.iter().filter(|fault| fault.overlaps_interval(start_s, end_s)) {
             match &fault.kind {
                 FaultKind::Partition { sides, .. } => {

@@ -125,6 +125,7 @@ class Neighbor:
     bits_per_second: int | None
     backoff_ms: float
     reduced_frame_bytes: int | None
+    is_standby: bool
 
 
 @dataclass(frozen=True)

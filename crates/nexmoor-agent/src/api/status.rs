@@ -55,6 +55,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
     let neighbors = status.neighbors.iter().map(|neighbor| NeighborReport {
         device: DeviceName::from_node(mesh, neighbor.node),
         address: driver.links.get_address(neighbor.node).map(|address| address.to_string()),
+        is_standby: neighbor.is_standby,
         is_responsive: neighbor.is_responsive,
         is_caught: neighbor.has_sent_corrupt_data,
         has_key_mismatch: !neighbor.is_responsive && driver.agent.has_rejected_handshake(neighbor.node),

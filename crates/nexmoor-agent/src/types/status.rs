@@ -191,6 +191,9 @@ pub struct NeighborReport {
     pub device: DeviceName,
     /// Its UDP address, or null if it has none or its host name does not resolve.
     pub address: Option<String>,
+    /// Whether links.csv lists the link as standby. It is then no problem if the link is unresponsive.
+    #[serde(default)]
+    pub is_standby: bool,
     /// Whether the link has a session and acknowledges frames.
     pub is_responsive: bool,
     /// Whether the neighbor recently sent garbage.

@@ -259,6 +259,7 @@ impl Agent {
             return;
         }
         core::mem::swap(&mut self.slots.links, &mut predecessor.slots.links);
+        self.slots.set_probe_intervals(&self.get_mesh().clone(), self.get_node());
         for index in 0..self.slots.neighbors.len() {
             self.slots.links.take_pending_messages(index, |_| true);
             self.handle_link_event(now, LinkEvent::Connected(index));

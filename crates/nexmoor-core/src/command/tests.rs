@@ -17,6 +17,7 @@ fn create_manifest() -> Manifest {
         radio: Radio::new(None, 1200),
         devices: Vec::new(),
         links: Vec::new(),
+        standby_links: Vec::new(),
         zones: Vec::new(),
         workflow: Workflow { parameters: vec![quota], ..Workflow::default() },
     }

@@ -148,7 +148,7 @@ impl Distribution {
             summary: None,
             is_adopted: false,
             update: None,
-            peers: vec![Peer::default(); config.mesh.get_neighbors(config.node).len()],
+            peers: vec![Peer::default(); config.mesh.get_peers(config.node).len()],
             next_report: Instant(0),
             next_timeout: Instant::NEVER,
             outbox: Vec::new(),

@@ -46,7 +46,7 @@ impl ManifestSummary {
                 (&device.name, &device.group, device.position, &device.input_maximums)
             }),
             hash_devices(devices, |device| &device.address),
-            hash_part(&manifest.links),
+            hash_part(&(&manifest.links, &manifest.standby_links)),
             hash_part(&(&manifest.zones, &manifest.lineage)),
             hash_part(&manifest.radio),
             hash_part(inputs),

@@ -136,7 +136,7 @@ impl LinkState {
         self.degraded = degraded;
         let masks = others.map(|(node, held)| (*node, held.signed.content.failed));
         let list_links = |(node, mask): (NodeId, u64)| {
-            let neighbors = environment.mesh.get_neighbors(node).iter().enumerate();
+            let neighbors = environment.mesh.get_peers(node).iter().enumerate();
             neighbors
                 .filter(move |(index, _)| mask >> index & 1 == 1)
                 .map(|(_, neighbor)| neighbor.link_index)
@@ -182,7 +182,7 @@ impl LinkState {
         let (mut group, mut enclosing, mut stack) = (BTreeSet::from([node]), BTreeSet::new(), vec![node]);
         while let Some(node) = stack.pop() {
             (node != environment.node && group.len() <= MAX_DEAD_GROUP_SIZE).then_some(())?;
-            for neighbor in environment.mesh.get_neighbors(node) {
+            for neighbor in environment.mesh.get_peers(node) {
                 if self.is_failed(neighbor.link_index) {
                     enclosing.insert(neighbor.node);
                 } else if group.insert(neighbor.node) {
@@ -198,7 +198,7 @@ impl LinkState {
     /// can keep it from the source that needs it.
     fn share_evidence(&mut self, environment: &mut Environment, author: NodeId) {
         let mesh = environment.mesh.clone();
-        for neighbor in mesh.get_neighbors(author) {
+        for neighbor in mesh.get_peers(author) {
             let enclosing = self
                 .is_failed(neighbor.link_index)
                 .then(|| self.find_enclosing_devices(environment, neighbor.node));
@@ -283,7 +283,7 @@ impl LinkState {
             self.update_own_report(environment);
         }
         // A degraded device gathers its neighbors' reports, and returns the proof to each.
-        for index in 0..environment.mesh.get_neighbors(environment.node).len() as u8 {
+        for index in 0..environment.mesh.get_peers(environment.node).len() as u8 {
             if degraded >> index & 1 == 1 {
                 self.pass_report_back(environment, environment.node, &[index]);
             }
@@ -300,7 +300,7 @@ impl LinkState {
 
     /// Sends the report of `node` one hop back along `trail`, unless that neighbor has it.
     fn pass_report_back(&mut self, environment: &mut Environment, node: NodeId, trail: &[u8]) {
-        let neighbor_count = environment.mesh.get_neighbors(environment.node).len();
+        let neighbor_count = environment.mesh.get_peers(environment.node).len();
         if let (Some(held), Some((&index, rest))) = (self.reports.get_mut(&node), trail.split_last())
             && usize::from(index) < neighbor_count
             && held.subscribers >> index & 1 == 0
@@ -314,7 +314,7 @@ impl LinkState {
 
     /// Tells the devices along `trail` of a failed or poor link.
     pub fn report_link(&mut self, environment: &mut Environment, link_index: u32, trail: &[u8]) {
-        for node in environment.mesh.get_manifest().links[link_index as usize].nodes {
+        for node in environment.mesh.get_manifest().get_link(link_index).nodes {
             if node == environment.node && !trail.is_empty() {
                 self.update_own_report(environment);
             }
@@ -353,7 +353,7 @@ impl LinkState {
                 held.subscribers &= !(1 << sender_index);
                 self.pass_report_back(environment, node, trail);
                 let (link, end) = (
-                    environment.mesh.get_neighbors(node)[index].link_index,
+                    environment.mesh.get_peers(node)[index].link_index,
                     environment.now + environment.timing.get_local_timeout(),
                 );
                 environment.poll_deadline(Timer::CrossedLinkExpiry, end);
@@ -436,7 +436,7 @@ fn find_component(mesh: &Mesh, source: NodeId, mut can_enter: impl FnMut(NodeId,
     let (mut is_reached, mut stack) = (vec![false; mesh.get_node_count()], vec![source]);
     is_reached[source.to_index()] = true;
     while let Some(node) = stack.pop() {
-        for neighbor in mesh.get_neighbors(node) {
+        for neighbor in mesh.get_peers(node) {
             if !is_reached[neighbor.node.to_index()] && can_enter(neighbor.node, neighbor.link_index) {
                 is_reached[neighbor.node.to_index()] = true;
                 stack.push(neighbor.node);

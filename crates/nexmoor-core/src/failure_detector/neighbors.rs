@@ -60,6 +60,8 @@ impl ItemBudget {
 #[derive(Default)]
 pub(crate) struct Neighbor {
     pub node: NodeId,
+    /// Whether the link is a standby link, which is unresponsive until it connects.
+    pub is_standby: bool,
     /// Whether the link has given up on an acknowledgment.
     pub is_unresponsive: bool,
     /// Whether the latest challenge got no reply in time.
@@ -125,7 +127,7 @@ impl Neighbor {
 }
 
 fn compute_round_trip_limit(environment: &Environment, index: usize) -> Duration {
-    let hop_us = environment.mesh.get_neighbors(environment.node)[index].cost_us;
+    let hop_us = environment.mesh.get_peers(environment.node)[index].cost_us;
     environment.timing.get_round_trip_limit(Duration::from_micros(hop_us.into()))
 }
 
@@ -134,8 +136,11 @@ pub(crate) struct Neighbors(Vec<Neighbor>);
 
 impl Neighbors {
     pub fn new(environment: &Environment) -> Self {
-        let neighbors = environment.mesh.get_neighbors(environment.node).iter();
-        Self(neighbors.map(|neighbor| Neighbor { node: neighbor.node, ..Neighbor::default() }).collect())
+        let create_neighbor = |peer: &crate::manifest::Neighbor| {
+            let is_standby = peer.is_standby();
+            Neighbor { node: peer.node, is_standby, is_unresponsive: is_standby, ..Neighbor::default() }
+        };
+        Self(environment.mesh.get_peers(environment.node).iter().map(create_neighbor).collect())
     }
 
     pub fn as_slice(&self) -> &[Neighbor] {
@@ -173,9 +178,9 @@ impl Neighbors {
         let previous_mask = self.compute_poor_mask();
         for (index, neighbor) in self.0.iter_mut().enumerate() {
             let (manifest, link) =
-                (environment.mesh.get_manifest(), environment.mesh.get_neighbors(environment.node)[index]);
+                (environment.mesh.get_manifest(), environment.mesh.get_peers(environment.node)[index]);
             // Where frames collide, the estimate has a second round trip.
-            let delay_us = (manifest.links[link.link_index as usize].delay_ms * 1e3) as u64;
+            let delay_us = (manifest.get_link(link.link_index).delay_ms * 1e3) as u64;
             let planned_us = u64::from(link.cost_us)
                 + delay_us * u64::from(manifest.radio.medium != crate::manifest::Medium::Ideal);
             let delay = get_estimate(index).saturating_sub(Duration::from_micros(2 * planned_us));

@@ -196,6 +196,13 @@ impl Links {
         }
     }
 
+    /// Sets the shortest time between two probes of `peer` while it is unresponsive. A frame from it still brings the next forward.
+    pub fn set_min_probe_interval(&mut self, peer: usize, interval: Duration) {
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.min_probe_interval = interval;
+        }
+    }
+
     /// Empties the slot.
     pub fn cancel_message(&mut self, peer: usize, key: SlotKey) {
         if let Some(peer) = self.peers.get_mut(peer) {

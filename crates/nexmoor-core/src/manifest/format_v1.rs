@@ -89,6 +89,7 @@ impl From<ManifestV1> for Manifest {
             radio: manifest.radio.into(),
             devices: manifest.devices.into_iter().map(Into::into).collect(),
             links: manifest.links,
+            standby_links: Vec::new(),
             zones: manifest.zones.into_iter().map(Into::into).collect(),
             workflow: Workflow { inputs, parameters, stages, policy: policy.into() },
         }

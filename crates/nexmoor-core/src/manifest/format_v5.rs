@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::format_v3::FieldsV3;
 use super::format_v4::FieldsV4;
-use super::{IssuedKey, Manifest};
+use super::{IssuedKey, Link, Manifest};
 use crate::crypto::{Digest, PublicKey};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub(super) struct FieldsV5 {
     aggregation_issuers: Vec<PublicKey>,
     /// The key of each device, or nothing if there is no issuer.
     aggregation_keys: Vec<Option<Box<IssuedKey>>>,
+    standby_links: Vec<Link>,
 }
 
 impl FieldsV5 {
@@ -26,6 +27,7 @@ impl FieldsV5 {
         let devices = manifest.devices.iter().filter(|_| manifest.has_aggregation_keys());
         Self {
             shard_size: manifest.workflow.policy.shard_size,
+            standby_links: manifest.standby_links.clone(),
             aggregation_keys: devices.map(|device| device.aggregation_key.clone()).collect(),
             aggregation_issuers: manifest.delegation.aggregation_issuers.clone(),
         }
@@ -33,6 +35,7 @@ impl FieldsV5 {
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
         manifest.workflow.policy.shard_size = self.shard_size;
+        manifest.standby_links = self.standby_links;
         manifest.delegation.aggregation_issuers = self.aggregation_issuers;
         for (device, key) in manifest.devices.iter_mut().zip(self.aggregation_keys) {
             device.aggregation_key = key;

@@ -56,7 +56,7 @@ use crate::{NodeId, ZoneId};
 
 /// The format in which manifests are written. Every earlier format is still read.
 pub const MANIFEST_FORMAT_VERSION: u8 = 5;
-/// The largest number of radio neighbors of one device.
+/// The largest number of links of one device, standby links included.
 pub const MAX_NEIGHBOR_COUNT: usize = 16;
 /// The largest length of [`Zone::site`], and the largest [`Policy::witness_count`].
 pub const MAX_SITE_SIZE: usize = 8;
@@ -78,6 +78,9 @@ pub struct Manifest {
     pub devices: Vec<Device>,
     /// The undirected radio links, each listed once.
     pub links: Vec<Link>,
+    /// Further links, which may appear. They only carry traffic: no zone, committee, certificate or stage depends on them.
+    #[serde(skip)]
+    pub standby_links: Vec<Link>,
     /// The zone hierarchy, indexed by [`ZoneId`]. The root is first, and a parent precedes its children.
     pub zones: Vec<Zone>,
     /// The inputs, parameters, stages and policy.
@@ -162,6 +165,17 @@ pub enum ManifestError {
 }
 
 impl Manifest {
+    /// Returns the planned links, followed by the standby links.
+    pub fn list_all_links(&self) -> impl Iterator<Item = &Link> + Clone {
+        self.links.iter().chain(&self.standby_links)
+    }
+
+    /// Returns the link with `link_index` in [`Self::list_all_links`].
+    pub fn get_link(&self, link_index: u32) -> &Link {
+        let index = link_index as usize;
+        self.links.get(index).unwrap_or_else(|| &self.standby_links[index - self.links.len()])
+    }
+
     /// Decodes the output of [`SignedManifest::get_bytes`], verifying the signature before the content is parsed.
     pub fn decode_signed(bytes: &[u8], trusted_key: &PublicKey) -> Result<Self, ManifestError> {
         SignedManifest::decode(bytes.into(), trusted_key)?.to_manifest()

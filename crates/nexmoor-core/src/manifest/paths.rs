@@ -12,6 +12,7 @@ use crate::{Mesh, NodeId};
 pub struct PathSearch<'a, F> {
     mesh: &'a Mesh,
     get_cost: F,
+    has_standby_links: bool,
     /// The complement of each cost, so that zeroed memory means "not reached".
     complements: Vec<u64>,
     parents: Vec<u32>,
@@ -30,9 +31,15 @@ impl<'a, F: FnMut(&Neighbor) -> Option<u64>> PathSearch<'a, F> {
     /// `None` to forbid that.
     pub fn new(mesh: &'a Mesh, sources: impl IntoIterator<Item = (NodeId, u64)>, get_cost: F) -> Self {
         let (complements, parents) = (vec![0; mesh.get_node_count()], vec![0; mesh.get_node_count()]);
-        let mut search = Self { mesh, get_cost, complements, parents, queue: BinaryHeap::new() };
+        let mut search =
+            Self { mesh, get_cost, has_standby_links: false, complements, parents, queue: BinaryHeap::new() };
         sources.into_iter().for_each(|(source, cost)| search.relax_node(source, source, cost));
         search
+    }
+
+    /// Lets the search cross standby links too.
+    pub fn include_standby_links(self) -> Self {
+        Self { has_standby_links: true, ..self }
     }
 
     fn relax_node(&mut self, node: NodeId, parent: NodeId, cost: u64) {
@@ -59,7 +66,10 @@ impl<F: FnMut(&Neighbor) -> Option<u64>> Iterator for PathSearch<'_, F> {
         loop {
             let Reverse((cost, node)) = self.queue.pop()?;
             if !cost == self.complements[node.to_index()] {
-                for neighbor in self.mesh.get_neighbors(node) {
+                let has_standby_links = self.has_standby_links;
+                for neighbor in
+                    self.mesh.get_peers(node).iter().filter(|peer| has_standby_links || !peer.is_standby())
+                {
                     if let Some(link_cost) = (self.get_cost)(neighbor) {
                         self.relax_node(neighbor.node, node, cost + link_cost);
                     }

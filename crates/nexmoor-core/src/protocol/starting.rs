@@ -49,7 +49,7 @@ impl Starting {
     pub fn new(config: &AgentConfig) -> Self {
         Self {
             nonce: Digest::compute("start nonce", &config.seed).to_short(),
-            links: alloc::vec![LinkState::default(); config.mesh.get_neighbors(config.node).len()],
+            links: alloc::vec![LinkState::default(); config.mesh.get_peers(config.node).len()],
             poll: None,
             start_revision: 0,
         }

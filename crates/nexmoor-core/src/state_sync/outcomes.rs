@@ -131,7 +131,7 @@ impl OutcomeSync {
         if is_new {
             (self.announced, self.served_mask) = (Some(progress), 0);
         }
-        for index in 0..environment.mesh.get_neighbors(environment.node).len() {
+        for index in 0..environment.mesh.get_peers(environment.node).len() {
             let is_uninformed =
                 is_new && self.announcements.get(&index).is_none_or(|other| other.progress < progress);
             let may_send = (context.part_mask & !self.served_mask) >> index & 1 == 1;

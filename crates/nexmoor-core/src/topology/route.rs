@@ -39,7 +39,7 @@ impl Route {
     }
 
     fn add_hop(&mut self, mesh: &Mesh, parent: usize, neighbor_index: u8) -> Option<usize> {
-        let node = mesh.get_neighbors(self.0[parent].node).get(usize::from(neighbor_index))?.node;
+        let node = mesh.get_peers(self.0[parent].node).get(usize::from(neighbor_index))?.node;
         let index = self.0.len();
         self.0[parent].children.push(index);
         self.0.push(Hop { node, parent, neighbor_index, is_target: false, children: Vec::new() });
@@ -70,9 +70,8 @@ impl Route {
     }
 
     pub fn list_links<'a>(&'a self, mesh: &'a Mesh) -> impl Iterator<Item = u32> + 'a {
-        let get_link = |hop: &Hop| {
-            mesh.get_neighbors(self.0[hop.parent].node)[usize::from(hop.neighbor_index)].link_index
-        };
+        let get_link =
+            |hop: &Hop| mesh.get_peers(self.0[hop.parent].node)[usize::from(hop.neighbor_index)].link_index;
         self.0[1..].iter().map(get_link)
     }
 
@@ -143,7 +142,7 @@ impl Route {
 pub(crate) fn decode_trail(mesh: &Mesh, node: NodeId, trail: &[u8]) -> Option<Vec<NodeId>> {
     let mut path = vec![node];
     for index in trail.iter().rev() {
-        let previous = mesh.get_neighbors(*path.last()?).get(usize::from(*index))?.node;
+        let previous = mesh.get_peers(*path.last()?).get(usize::from(*index))?.node;
         path.truncate(path.iter().position(|other| *other == previous).unwrap_or(usize::MAX));
         path.push(previous);
     }

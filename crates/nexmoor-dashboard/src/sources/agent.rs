@@ -139,7 +139,8 @@ fn apply_status(
     observation.corrupt = layout.find_nodes(&status.suspects);
     if let Some(observer) = layout.observer {
         apply_binding_answers(layout, observer, binding_answers, observation);
-        let unresponsive = status.neighbors.iter().filter(|neighbor| !neighbor.is_responsive);
+        let unresponsive =
+            status.neighbors.iter().filter(|neighbor| !neighbor.is_responsive && !neighbor.is_standby);
         observation.cut_links = unresponsive
             .filter_map(|neighbor| Some([observer, layout.index.get_node(&neighbor.device.0)?]))
             .collect();

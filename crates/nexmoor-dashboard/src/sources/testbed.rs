@@ -267,9 +267,10 @@ impl LiveCluster {
         let find_component = |source: NodeId| {
             let search = PathSearch::new(mesh, [(source, 0)], |neighbor| {
                 (!is_faulty(&neighbor.node)
-                    && !is_cut(mesh.get_manifest().links[neighbor.link_index as usize].nodes))
+                    && !is_cut(mesh.get_manifest().get_link(neighbor.link_index).nodes))
                 .then_some(1)
-            });
+            })
+            .include_standby_links();
             Vec::from_iter(search.map(|(node, _)| node))
         };
         let mut components = mesh.get_nodes().filter(|node| !is_faulty(node)).map(find_component);

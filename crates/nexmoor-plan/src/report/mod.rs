@@ -30,6 +30,8 @@ pub struct Report<Name = String> {
     pub device_count: usize,
     /// The number of radio links.
     pub link_count: usize,
+    /// The number of standby links, which no figure of the report counts on.
+    pub standby_link_count: usize,
     /// The number of zones that have no children.
     pub cell_count: usize,
     /// The number of zones on the longest path from a cell to the root.
@@ -159,6 +161,7 @@ impl<Name> Report<Name> {
             manifest_bytes: plan.signed_manifest.get_bytes().len(),
             device_count: nodes.len(),
             link_count: manifest.links.len(),
+            standby_link_count: manifest.standby_links.len(),
             cell_count: manifest.zones.iter().filter(|zone| zone.children.is_empty()).count(),
             level_count: mesh.get_nodes().map(count_levels).max().unwrap_or(0),
             root_witnesses: list_names(&configuration.roots[0].members),

@@ -79,9 +79,13 @@ impl<Name: Display> Display for SuggestedLink<Name> {
 impl<Name: Display> Display for Report<Name> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let Self { manifest_version, device_count, link_count, cell_count, level_count, .. } = self;
+        let standby = match self.standby_link_count {
+            0 => String::new(),
+            count => format!(" and {count} standby links"),
+        };
         writeln!(
             formatter,
-            "Manifest version {manifest_version} ({:.1} kB): {device_count} devices, {link_count} links, {cell_count} \
+            "Manifest version {manifest_version} ({:.1} kB): {device_count} devices, {link_count} links{standby}, {cell_count} \
              cells, {level_count} zone levels\n",
             self.manifest_bytes as f64 / 1e3
         )?;

@@ -89,3 +89,40 @@ fn a_tower_with_the_best_links_still_reaches_the_devices_that_need_it() {
         assert_eq!(plan_deployment(&deployment).mesh.get_node_count(), 50);
     }
 }
+
+fn read_standby_survey(device_count: u32, rows: &str) -> Result<(Deployment, Vec<String>), PlanError> {
+    let nodes: String = (0..device_count).map(|node| format!("\n{node}")).collect();
+    read_files(&[
+        ("nodes.csv", &format!("node_id{nodes}")),
+        ("links.csv", &format!("node_a,node_b,loss,standby\n{rows}")),
+        ("workflow.toml", "stage = []"),
+    ])
+}
+
+#[test]
+fn a_standby_link_is_signed_and_makes_no_neighbors() {
+    let (deployment, _) = read_standby_survey(4, "0,2,0.1,\n2,3,0.1,no\n3,1,0.1,0\n1,0,1,TRUE").unwrap();
+    let plan = plan_deployment(&deployment);
+    assert_eq!(plan.signed_manifest.to_manifest().unwrap().standby_links, deployment.standby_links);
+    assert_eq!(deployment.standby_links[0].loss, 0.2);
+    let [planned, standby] = plan.mesh.get_peers(nexmoor_core::NodeId(0)) else { panic!("expected 2 peers") };
+    assert_eq!([planned, standby].map(|peer| (peer.node.0, peer.is_standby())), [(2, false), (1, true)]);
+    assert_eq!(standby.standby_cost_us, 3 * planned.cost_us);
+    assert!(!plan.mesh.are_neighbors(nexmoor_core::NodeId(0), standby.node));
+}
+
+#[test]
+fn invalid_standby_links_are_refused_and_those_beyond_the_neighbor_limit_omitted() {
+    let read_error = |rows| read_standby_survey(3, rows).unwrap_err();
+    assert_error(read_error("0,1,0.1,\n1,2,0.1,yes"), &["disconnected", "that is not standby"]);
+    assert_error(read_error("0,1,0.1,\n1,2,0.1,maybe"), &["line 3", "true, false or empty"]);
+    assert_error(read_error("0,1,0.1,\n1,2,0.1,\n2,1,0.1,yes"), &["line 4", "another standby on line 3"]);
+    let chain: String = (0..19).map(|node| format!("{node},{},0.1,\n", node + 1)).collect();
+    let star: String = (2..20).map(|node| format!("0,{node},0.{node:02},yes\n")).collect();
+    let (deployment, notes) = read_standby_survey(20, &(chain + &star)).unwrap();
+    assert_eq!(
+        Vec::from_iter(deployment.standby_links.iter().map(|link| link.nodes[1].0)),
+        Vec::from_iter(2..17)
+    );
+    assert!(notes.join("\n").contains("the standby link is omitted"), "{notes:?}");
+}

@@ -70,6 +70,7 @@ impl Driver {
             radio: RADIO_PROFILES[0].1,
             devices: (0..node_count).map(build_device).collect(),
             links: Vec::new(),
+            standby_links: Vec::new(),
             zones,
             workflow: parse_workflow(workflow).unwrap(),
         };

@@ -67,7 +67,10 @@ impl Cycle {
             WeakNodePolicy::SettleIfVerified => true,
             WeakNodePolicy::AlwaysPartial => false,
             WeakNodePolicy::PartialIfExposed => {
+                let standby =
+                    model.scenario.deployment.standby_links.iter().filter(|link| link.nodes.contains(node));
                 !model.graph.get_neighbors(node.to_index()).iter().chain([&node.to_index()]).any(was_corrupt)
+                    && !standby.flat_map(|link| link.nodes).any(|end| was_corrupt(&end.to_index()))
             }
         };
         let has_quorum = 3 * main_mesh.len() >= 2 * model.graph.get_node_count();

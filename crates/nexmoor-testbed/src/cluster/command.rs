@@ -94,7 +94,7 @@ impl ClusterHandle {
             FaultCommand::Repair { device } => replace_fault(device, FaultKind::is_corrupt_firmware, None),
             FaultCommand::CutLink { device, neighbor } | FaultCommand::RestoreLink { device, neighbor } => {
                 let (first, second) = (find_device(shared, device)?, find_device(shared, neighbor)?);
-                if !shared.mesh.are_neighbors(first.node, second.node) {
+                if shared.mesh.find_neighbor_index(first.node, second.node).is_none() {
                     return Err(ClusterError::Invalid(format!(
                         "devices {device} and {neighbor} have no link"
                     )));

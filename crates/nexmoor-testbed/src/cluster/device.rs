@@ -244,7 +244,7 @@ impl DeviceHooks {
         {
             self.update_condition();
             let Some(Model { mesh, node, .. }) = &self.model else { continue };
-            let mut neighbors = mesh.get_neighbors(*node).iter().map(|neighbor| neighbor.node);
+            let mut neighbors = mesh.get_peers(*node).iter().map(|neighbor| neighbor.node);
             let Some(neighbor) = neighbors.find(|neighbor| get_name(mesh, *neighbor) == receiver) else {
                 continue;
             };

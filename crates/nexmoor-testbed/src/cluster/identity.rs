@@ -30,7 +30,8 @@ pub(super) fn compute_resumed_identity(
 fn hash_workflow(scenario: &Scenario, options: &ClusterOptions, workflow: &Workflow) -> String {
     let reading_times_s: Vec<_> = scenario.readings.iter().map(|row| row.at_s).collect();
     let fields = (scenario.deployment.radio, workflow, reading_times_s);
-    hash_run(scenario, options, &scenario.deployment.links, &fields)
+    let links = [&scenario.deployment.links[..], &scenario.deployment.standby_links].concat();
+    hash_run(scenario, options, &links, &fields)
 }
 
 /// Returns the hash as in format version 1 of `cluster.json`, which covers the fields of manifest format version 1.

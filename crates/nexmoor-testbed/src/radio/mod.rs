@@ -100,8 +100,8 @@ impl DeviceRadio {
     /// Adds the links that `node` has in `mesh`, or updates their loss and delay. `get_device` converts the ids of
     /// `mesh` to those that this radio uses.
     pub fn add_links(&mut self, mesh: &Mesh, node: NodeId, get_device: impl Fn(NodeId) -> NodeId) {
-        for neighbor in mesh.get_neighbors(node) {
-            let link = mesh.get_manifest().links[neighbor.link_index as usize];
+        for neighbor in mesh.get_peers(node) {
+            let link = mesh.get_manifest().get_link(neighbor.link_index);
             let neighbor = get_device(neighbor.node);
             self.links.retain(|link| link.neighbor != neighbor);
             self.links.push(RadioLink {

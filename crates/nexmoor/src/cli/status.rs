@@ -27,6 +27,9 @@ fn format_neighbor(neighbor: &NeighborReport) -> String {
     match neighbor {
         NeighborReport { is_caught: true, device, .. } => format!("{device} (corrupt)"),
         NeighborReport { other_link_version: Some(_), device, .. } => format!("{device} (another release)"),
+        NeighborReport { is_standby: true, is_responsive: false, device, .. } => {
+            format!("{device} (standby)")
+        }
         NeighborReport { is_responsive: false, device, .. } => format!("{device} (unresponsive)"),
         NeighborReport { device, round_trip_ms, loss, bits_per_second, backoff_ms, .. } => {
             let mut parts = vec![format!("{round_trip_ms:.0} ms"), format!("{:.0}% loss", loss * 1e2)];

@@ -78,14 +78,30 @@ impl TestMesh {
         Self::plan_ring(addresses, WORKFLOW, settings)
     }
 
+    /// Returns a mesh whose links.csv has the content `links`.
+    pub fn with_links(device_count: usize, links: &str, settings: &[(&str, &str)]) -> Self {
+        Self::plan_mesh(&Self::select_addresses(device_count), links, WORKFLOW, settings)
+    }
+
     fn plan_ring(addresses: &[impl std::fmt::Display], workflow: &str, settings: &[(&str, &str)]) -> Self {
-        let (directory, device_count) = (TestDirectory::new(), addresses.len());
+        let device_count = addresses.len();
+        let link_count = if device_count > 2 { device_count } else { device_count - 1 };
+        let links = (0..link_count).map(|index| format!("{index},{},0,1\n", (index + 1) % device_count));
+        let links = format!("node_a,node_b,loss,delay_ms\n{}", links.collect::<String>());
+        Self::plan_mesh(addresses, &links, workflow, settings)
+    }
+
+    fn plan_mesh(
+        addresses: &[impl std::fmt::Display],
+        links: &str,
+        workflow: &str,
+        settings: &[(&str, &str)],
+    ) -> Self {
+        let directory = TestDirectory::new();
         let write_file = |name, content: &str| std::fs::write(directory.get_path(name), content).unwrap();
         let nodes = (0..).zip(addresses).map(|(name, address)| format!("{name},{address}\n"));
         write_file("nodes.csv", &format!("node_id,address\n{}", nodes.collect::<String>()));
-        let link_count = if device_count > 2 { device_count } else { device_count - 1 };
-        let links = (0..link_count).map(|index| format!("{index},{},0,1\n", (index + 1) % device_count));
-        write_file("links.csv", &format!("node_a,node_b,loss,delay_ms\n{}", links.collect::<String>()));
+        write_file("links.csv", links);
         write_file("workflow.toml", workflow);
         let settings: Vec<_> =
             settings.iter().map(|(key, value)| (key.to_string(), value.to_string())).collect();

@@ -26,6 +26,7 @@ mod power_failure;
 mod pubsub;
 mod refused_writes;
 mod request_limits;
+mod standby_links;
 mod submissions;
 mod suspensions;
 mod upgrade;

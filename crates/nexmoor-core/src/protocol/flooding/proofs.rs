@@ -47,7 +47,7 @@ pub(super) fn compare_proofs(runtime: &mut Runtime, index: usize, hello: &Hello)
 pub(in crate::protocol) fn adopt_chain(runtime: &mut Runtime, chain: Chain) {
     runtime.store.modify_state().member.chain = chain;
     runtime.fetched_proofs.clear();
-    for index in 0..runtime.environment.mesh.get_neighbors(runtime.environment.node).len() {
+    for index in 0..runtime.environment.mesh.get_peers(runtime.environment.node).len() {
         send_challenge(runtime, index, describe_proof(runtime));
     }
 }

@@ -59,7 +59,8 @@ impl Participant {
     pub(super) fn advance_submission(&mut self, runtime: &mut Runtime, trigger: RoundTrigger) {
         self.client.acknowledge_local_write(runtime);
         let neighbors = &runtime.transport.forwarder.detector.neighbors;
-        let accused = neighbors.compute_mask(|neighbor| neighbor.has_sent_corrupt_data());
+        let accused =
+            neighbors.compute_mask(|neighbor| !neighbor.is_standby && neighbor.has_sent_corrupt_data());
         let need = self.client.find_need(runtime.get_device_state(), accused, trigger);
         if need == Need::None && self.submitter.is_dormant() {
             return;

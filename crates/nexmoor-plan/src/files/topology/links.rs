@@ -5,7 +5,7 @@ use nexmoor_core::manifest::{Link, MAX_NEIGHBOR_COUNT};
 
 use super::pruning::prune_links;
 use crate::deployment::{DEFAULT_DELAY_MS, DEFAULT_LOSS, find_disconnected_device};
-use crate::files::{Column, DeviceIndex, Row, Table};
+use crate::files::{Column, DeviceIndex, Row, Table, quote_text};
 use crate::graph::DisjointSets;
 use crate::{PlanError, format_list};
 
@@ -15,7 +15,11 @@ const HIGH_LOSS: f32 = 0.8;
 
 pub(super) fn list_columns() -> impl Iterator<Item = Column> {
     let optional = ["loss", "delay_ms"].map(|name| Column::new_number(name).make_optional());
-    ["node_a", "node_b"].map(Column::new_name).into_iter().chain(optional)
+    ["node_a", "node_b"]
+        .map(Column::new_name)
+        .into_iter()
+        .chain(optional)
+        .chain([Column::new_name("standby").make_optional()])
 }
 
 /// One row: a link, or one of its directions.
@@ -26,6 +30,18 @@ struct Measurement<'a> {
     is_reversed: bool,
     loss: Option<f32>,
     delay_ms: Option<f32>,
+    is_standby: bool,
+}
+
+fn read_standby_flag(row: Row<'_>) -> Result<bool, PlanError> {
+    let text = row.get_optional_text("standby").unwrap_or("false");
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "yes" | "1" | "1.0" => Ok(true),
+        "false" | "no" | "0" | "0.0" => Ok(false),
+        _ => {
+            Err(row.build_error(format!("standby is {}; it must be true, false or empty", quote_text(text))))
+        }
+    }
 }
 
 fn describe_link(nodes: [NodeId; 2], devices: &DeviceIndex) -> String {
@@ -46,6 +62,7 @@ fn read_measurement<'a>(row: Row<'a>, devices: &DeviceIndex) -> Result<Measureme
         is_reversed: first > second,
         loss: row.get_bounded_number("loss", 0.0, 1.0)?.map(|loss| loss as f32),
         delay_ms: row.get_bounded_number("delay_ms", 0.0, MAX_DELAY_MS)?.map(|delay_ms| delay_ms as f32),
+        is_standby: read_standby_flag(row)?,
     })
 }
 
@@ -56,6 +73,13 @@ fn merge_directions<'a>(
     devices: &DeviceIndex,
 ) -> Result<(Link, Row<'a>), PlanError> {
     for (earlier, later) in rows.iter().zip(&rows[1..]) {
+        if earlier.is_standby != later.is_standby {
+            return Err(later.row.build_error(format!(
+                "{} has another standby on line {}; give both rows the same",
+                describe_link(later.nodes, devices),
+                earlier.row.get_line()
+            )));
+        }
         if earlier.is_reversed == later.is_reversed
             && (earlier.loss, earlier.delay_ms) != (later.loss, later.delay_ms)
         {
@@ -90,12 +114,28 @@ fn list_lossy_bridges(device_count: usize, links: &[Link], min_loss: f32) -> Vec
     links
 }
 
-/// Returns the links, sorted by their ends.
+/// Returns the standby links for which both ends have capacity beside the `planned` ones, the least lossy first, and the others.
+fn fit_standby_links(
+    device_count: usize,
+    planned: &[Link],
+    mut standby: Vec<Link>,
+) -> (Vec<Link>, Vec<Link>) {
+    let mut degrees = vec![0; device_count];
+    planned.iter().flat_map(|link| link.nodes).for_each(|node| degrees[node.to_index()] += 1);
+    standby.sort_by(|a, b| a.loss.total_cmp(&b.loss));
+    standby.into_iter().partition(|link| {
+        let has_capacity = link.nodes.iter().all(|node| degrees[node.to_index()] < MAX_NEIGHBOR_COUNT);
+        link.nodes.iter().for_each(|node| degrees[node.to_index()] += usize::from(has_capacity));
+        has_capacity
+    })
+}
+
+/// Returns the planned links and the standby links, each sorted by their ends.
 pub(super) fn read_links(
     table: &Table,
     nodes_table: &Table,
     devices: &DeviceIndex,
-) -> Result<Vec<Link>, PlanError> {
+) -> Result<[Vec<Link>; 2], PlanError> {
     let mut measurements =
         table.get_rows().map(|row| read_measurement(row, devices)).collect::<Result<Vec<_>, _>>()?;
     if measurements.is_empty() && devices.names.len() > 1 {
@@ -120,22 +160,25 @@ pub(super) fn read_links(
         table.add_note(format!("links whose two directions differ and were merged: {asymmetric_count}"));
     }
 
-    if let Some((index, cause)) = find_disconnected_device(&devices.names, &all_links)
+    let (standby, planned): (Vec<Link>, Vec<Link>) =
+        all_links.iter().partition(|link| read_standby_flag(find_row(link)).unwrap_or(false));
+    if let Some((index, cause)) = find_disconnected_device(&devices.names, &planned)
         && let Some(row) = nodes_table.get_rows().nth(index)
     {
+        let exception = if standby.is_empty() { "" } else { " that is not standby" };
         return Err(row.build_error(format!(
-            "{cause}; add a link to links.csv, or delete this row if it is no device"
+            "{cause}; add a link{exception} to links.csv, or delete this row if it is no device"
         )));
     }
     let device_count = devices.names.len();
-    if let Some(link) = list_lossy_bridges(device_count, &all_links, 1.0).first() {
+    if let Some(link) = list_lossy_bridges(device_count, &planned, 1.0).first() {
         return Err(find_row(link).build_error(format!(
             "{} has loss 1, so it delivers no frame, and the mesh is disconnected without it; correct the loss or \
              add another link",
             describe_link(link.nodes, devices)
         )));
     }
-    let (usable, unusable): (Vec<Link>, Vec<Link>) = all_links.iter().partition(|link| link.loss < 1.0);
+    let (usable, unusable): (Vec<Link>, Vec<Link>) = planned.iter().partition(|link| link.loss < 1.0);
     table.add_line_note(
         "loss is 1, so the link is omitted",
         unusable.iter().map(|link| find_row(link).get_line()),
@@ -160,5 +203,13 @@ pub(super) fn read_links(
         &format!("warning: loss is {HIGH_LOSS} or more and the mesh has no better path, so rounds may miss the deadline"),
         list_lossy_bridges(device_count, &links, HIGH_LOSS).iter().map(|link| find_row(link).get_line()),
     );
-    Ok(links)
+    let (mut standby, omitted) = fit_standby_links(device_count, &links, standby);
+    table.add_line_note(
+        &format!("an end has {MAX_NEIGHBOR_COUNT} links already, so the standby link is omitted"),
+        omitted.iter().map(|link| find_row(link).get_line()),
+    );
+    // A survey finds a link that has yet to appear at loss 1, which says nothing about its loss once it has.
+    standby.iter_mut().filter(|link| link.loss >= 1.0).for_each(|link| link.loss = DEFAULT_LOSS);
+    standby.sort_by_key(|link| link.nodes);
+    Ok([links, standby])
 }

@@ -21,6 +21,7 @@ pub(crate) struct Topology<'a> {
     pub(crate) devices: Vec<DeviceSpec>,
     pub(crate) device_index: DeviceIndex,
     pub(crate) links: Vec<Link>,
+    pub(crate) standby_links: Vec<Link>,
     nodes_table: Table<'a>,
 }
 
@@ -49,8 +50,8 @@ impl<'a> Topology<'a> {
         check_row_count(&nodes_table)?;
         let devices = nodes::read_devices(&mut nodes_table)?;
         let device_index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
-        let links = links::read_links(&links_table, &nodes_table, &device_index)?;
-        Ok(Self { devices, device_index, links, nodes_table })
+        let [links, standby_links] = links::read_links(&links_table, &nodes_table, &device_index)?;
+        Ok(Self { devices, device_index, links, standby_links, nodes_table })
     }
 
     /// Reads the column `name` of nodes.csv, which lowers the maximum of `field`, into [`DeviceSpec::columns`].

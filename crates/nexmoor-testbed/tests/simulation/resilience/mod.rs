@@ -27,6 +27,7 @@ mod shards;
 mod sites;
 mod slow_radios;
 mod split_votes;
+mod standby_links;
 
 use std::time::Duration;
 
