@@ -7,14 +7,11 @@ use super::{Call, OutboundRequest};
 use crate::crypto::encode_value;
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
-use crate::time::Duration;
 use crate::timer::Timer;
 use crate::topology::PathChoice;
 use crate::transport::{Audience, Delivery, Transport, complete_signers};
 use crate::{Instant, NodeId};
 
-/// Covers the part of a vote's delay that does not scale with the radio: computation, a write and a stall.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// The hops by which the computing sites of one region differ without any failed link, at most.
 const MAX_DETOUR_HOPS: usize = 12;
 
@@ -59,14 +56,6 @@ impl Sender<'_> {
         }
     }
 
-    /// Returns the time in which the members at up to `hop_count` hops usually answer a request to sign.
-    fn get_hedge_delay(&self, hop_count: u32) -> Duration {
-        let timing = self.environment.timing;
-        MIN_HEDGE_DELAY
-            + timing.add_contention(timing.get_hop_time(2 * hop_count + 2))
-            + timing.get_vote_delay()
-    }
-
     /// Adds to the targets of `call` enough members to replace those that have not voted within the hedge delay.
     fn hedge_call(&mut self, call: &mut Call) {
         let Some(threshold) = call.request.threshold.as_ref() else { return };
@@ -77,7 +66,7 @@ impl Sender<'_> {
         }
         let first_signers = self.transport.select_signers(self.environment, threshold);
         // A queue at this device explains the delay, and further requests would lengthen it.
-        let is_queued = self.environment.drain_time > self.get_hedge_delay(1) / 2;
+        let is_queued = self.environment.drain_time > self.environment.timing.get_hedge_delay(1) / 2;
         if call.hedge.time.is_none() {
             call.hedge.operand_bytes = self.transport.take_operand_bytes();
         } else if !is_queued {
@@ -97,6 +86,8 @@ impl Sender<'_> {
         // A spare member needs every operand, so hedging waits about as long as it would take.
         let radio = self.environment.mesh.get_manifest().radio;
         let delay = self
+            .environment
+            .timing
             .get_hedge_delay(hop_count)
             .max(radio.estimate_relay_time(call.hedge.operand_bytes as u32) / 2)
             .max(call.request.policy.response_time);

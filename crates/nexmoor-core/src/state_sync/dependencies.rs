@@ -59,7 +59,13 @@ impl DependencySync {
         let (is_request, timing) = (matches!(arrival.item, Item::Request(_)), environment.timing);
         let is_unsent = is_request && matches!(dependencies[..], [Dependency::Decision(..)]);
         let is_lost = is_request && arrival.is_repetition && (*count == 1 || *is_first_copy);
-        let deadline = *since + timing.get_timeout(0).max(timing.get_round_airtime() / 2);
+        let timeout = match is_request && environment.mesh.has_collecting_sites() {
+            true => {
+                timing.get_operand_timeout(arrival.trail.len() as u32) + environment.get_queueing_allowance()
+            }
+            false => timing.get_timeout(0).max(timing.get_round_airtime() / 2),
+        };
+        let deadline = *since + timeout;
         (is_unsent || is_lost || environment.poll_deadline(Timer::DependencyFetch, deadline)).then_some(())?;
         *state = DependencyState::Fetched;
         (!is_unsent || self.admit_decision_fetch(environment, (arrival.source, dependencies[0])))

@@ -57,8 +57,9 @@ impl DraftSender {
         Self { region, informed, followers, certified, summarizer, next_report }
     }
 
+    /// Starts on the next round. The signers get the chunks of the pool again, since they keep a chunk for only two rounds.
     pub fn start_round(&mut self) {
-        *self = Self { informed: core::mem::take(&mut self.informed), ..Self::new(self.region) };
+        *self = Self::new(self.region);
     }
 
     fn find_threshold(&self, runtime: &Runtime) -> Option<Threshold> {

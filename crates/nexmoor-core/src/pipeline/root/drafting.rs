@@ -175,7 +175,7 @@ impl Drafter {
         site_leaders: &mut SiteLeaders,
     ) -> Option<(Endorsement, RequestBody)> {
         let (selected, plan) = (self.poll_summaries(runtime, context, signers, site_leaders)?, context.plan);
-        let choice = ProposalChoice {
+        let mut choice = ProposalChoice {
             root_index,
             is_full_poll: plan.is_full_poll,
             cycle: plan.cycle,
@@ -186,6 +186,13 @@ impl Drafter {
         };
         let contents = Vec::from_iter(selected.iter().map(|held| Some(&*(*held)?.summary)));
         let proposal = Arc::new(build_proposal(runtime, &contents, &choice)?);
+        // The first signers endorse without a request only what needs no evidence.
+        if choice.evidence.is_some() {
+            let plain = ProposalChoice { evidence: None, ..choice.clone() };
+            if build_proposal(runtime, &contents, &plain).as_ref() == Some(&proposal) {
+                choice = plain;
+            }
+        }
         (!binds_wrong_cycle(runtime, &proposal)
             && self.poll_late_devices(runtime, &proposal, context.ranked_since)
             && (!context.must_keep_snapshot || proposal.snapshot == runtime.get_latest_proposal().snapshot))

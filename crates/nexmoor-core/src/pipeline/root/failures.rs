@@ -63,6 +63,14 @@ fn sign_report(runtime: &Runtime, unresponsive: NodeSet) -> Arc<Signed<FailureRe
     Arc::new(runtime.environment.sign_value(report))
 }
 
+/// Returns whether the probes leave the radio to the binding round. Those of both roots would cross the busy center.
+fn poll_pause(Runtime { environment, transport, .. }: &mut Runtime) -> bool {
+    let position = environment.get_cycle_position();
+    environment.mesh.has_collecting_sites()
+        && position.period >= (position.window + environment.timing.get_round_timeout()) * 2
+        && transport.poll_binding_round(environment)
+}
+
 /// This member's probes for one other member of its root.
 #[derive(Default)]
 struct WitnessTask {
@@ -70,7 +78,7 @@ struct WitnessTask {
     /// Those of `suspects` that were unreachable in the previous pass.
     unreachable: NodeSet,
     prober: Prober,
-    expiry: Instant,
+    request_time: Instant,
     is_reply_due: bool,
 }
 
@@ -130,7 +138,7 @@ impl EvictionMonitor {
             let task = self.tasks.entry(author).or_default();
             (task.suspects, task.is_reply_due) = (suspects.clone(), true);
             task.prober.discard_answers(is_unreachable);
-            task.expiry = environment.now + environment.timing.get_round_timeout() * 4;
+            task.request_time = environment.now;
         }
     }
 
@@ -146,8 +154,15 @@ impl EvictionMonitor {
     /// Probes for the other root members, and reports the results. An honest one asks only for devices that it has not
     /// heard, so the number that answer is limited.
     pub fn advance_tasks(&mut self, runtime: &mut Runtime) {
-        self.tasks.retain(|_, task| !runtime.environment.poll_deadline(Timer::ProbeTaskExpiry, task.expiry));
-        for (author, WitnessTask { suspects, unreachable, prober, is_reply_due, .. }) in &mut self.tasks {
+        let lifetime = runtime.environment.timing.get_round_timeout() * 4;
+        self.tasks.retain(|_, task| {
+            !runtime.environment.poll_deadline(Timer::ProbeTaskExpiry, task.request_time + lifetime)
+        });
+        for (author, WitnessTask { suspects, unreachable, prober, is_reply_due, request_time }) in
+            &mut self.tasks
+        {
+            // The author asks during the binding round only if that round has stalled.
+            prober.is_paused = runtime.environment.precedes_cycle(*request_time) && poll_pause(runtime);
             // When an outage ends, the replies to every witness would congest the recovery. The author asks again if it has to.
             let is_reachable = |node: &NodeId| runtime.transport.is_reachable(&runtime.environment, *node);
             *suspects =
@@ -198,7 +213,7 @@ impl EvictionMonitor {
         let (round, node, suspects) =
             (runtime.get_next_round(), runtime.environment.node, self.prober.list_suspects(runtime));
         self.reports.retain(|_, signed| signed.content.round == round);
-        if suspects.is_empty() {
+        if suspects.is_empty() || self.prober.is_paused {
             return;
         }
         let unresponsive = self.prober.list_silent();
@@ -322,6 +337,7 @@ impl EvictionMonitor {
         let is_suspect = |node: &NodeId| !runtime.environment.is_congested() || !is_reachable(node);
         let unheard = members.filter(is_silent).chain(reserves).chain(self.candidates.1.iter().copied());
         let suspects = unheard.filter(is_suspect).chain(stalled).collect();
+        self.prober.is_paused = regions.is_empty() && !runtime.needs_full_poll() && poll_pause(runtime);
         let has_results = self.prober.poll_probes(runtime, ProbeTarget::AbsentMembers, &suspects, usize::MAX);
         self.request_reports(runtime, root);
 

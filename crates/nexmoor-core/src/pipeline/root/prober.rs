@@ -24,6 +24,8 @@ pub(super) struct Prober {
     responsive: BTreeSet<NodeId>,
     /// The full poll and the cycle in which `responsive` was last cleared, and the time.
     last_reset: ((Round, u64), Instant),
+    /// Whether it sends nothing, and keeps its counts.
+    pub is_paused: bool,
 }
 
 impl Prober {
@@ -94,7 +96,7 @@ impl Prober {
 
     /// Keeps the current probe published, and applies its answers and timeouts.
     fn follow_probe(&mut self, runtime: &mut Runtime, target: ProbeTarget) {
-        if self.pending.is_empty() {
+        if self.pending.is_empty() || self.is_paused {
             return;
         }
         // Only the probes of devices that already count as unresponsive back off.
