@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use nexmoor_core::crypto::{Digest, decode_value, encode_value};
 use nexmoor_core::metering::run_unmetered;
-use nexmoor_core::wire::{Fragment, Item, Message};
+use nexmoor_core::wire::{Fragment, Item, Message, RequestBody, Summary};
 use nexmoor_core::{Event, Mesh, NodeId, Round};
 
 use super::messages::{describe_item, describe_kind};
@@ -60,6 +60,25 @@ pub(super) struct Arrival {
     pub source: NodeId,
     pub hop_count: usize,
     pub byte_count: usize,
+    fields: String,
+}
+
+/// Returns the fields of `item` that decide when rounds run.
+fn describe_fields(item: &Item) -> String {
+    match item {
+        Item::Record { record, .. } => format!("node {} {:?}", record.content.node.0, record.content.trigger),
+        Item::Batch(batch, _) => format!("round {} {:?}", batch.content.round.0, batch.content.header),
+        Item::Summary(summary, _) => {
+            let Summary { round, region, batch, record_count, membership, .. } = &summary.content;
+            let absent_count = membership.absent.get_count();
+            format!("round {} {region:?} records {record_count} absent {absent_count} {batch:?}", round.0)
+        }
+        Item::Request(signed) => match &signed.content.body {
+            RequestBody::Notice(notice) => format!("{notice:?}"),
+            body => body.get_round().map_or_else(String::new, |round| format!("round {}", round.0)),
+        },
+        _ => String::new(),
+    }
 }
 
 pub(super) enum TraceEvent {
@@ -80,6 +99,7 @@ impl TraceEvent {
                 source: *source,
                 hop_count: *hop_count,
                 byte_count: encode_value(item).len(),
+                fields: describe_fields(item),
             }),
             Event::TimerExpired(timer) => Self::LocalCause(format!("timer {timer:?}")),
             Event::Submission { receipt: nexmoor_core::agent::Receipt::Stored, .. } => {
@@ -99,13 +119,13 @@ pub(super) fn format_traces(cycle: usize, traces: &[DeviceTrace]) -> String {
     let format_event = |event: &TraceEvent| match event {
         TraceEvent::Transmission(Transmission { kind, byte_count, neighbor, item, own_item, .. }) => {
             let (action, id) = (own_item.map_or("relay", |_| "send"), item.map_or(0, |id| id.0));
-            format!("{action}\t{kind}\t{}\t{byte_count}\t{id:x}\t", neighbor.0)
+            format!("{action}\t{kind}\t{}\t{byte_count}\t{id:x}\t\t", neighbor.0)
         }
-        TraceEvent::Arrival(Arrival { kind, item, source, hop_count, byte_count }) => {
-            format!("arrive\t{kind}\t{}\t{byte_count}\t{:x}\t{hop_count}", source.0, item.0)
+        TraceEvent::Arrival(Arrival { kind, item, source, hop_count, byte_count, fields }) => {
+            format!("arrive\t{kind}\t{}\t{byte_count}\t{:x}\t{hop_count}\t{fields}", source.0, item.0)
         }
-        TraceEvent::LocalCause(cause) => format!("local\t{cause}\t\t\t\t"),
-        TraceEvent::Proposal(round) => format!("local\tproposal {}\t\t\t\t", round.0),
+        TraceEvent::LocalCause(cause) => format!("local\t{cause}\t\t\t\t\t"),
+        TraceEvent::Proposal(round) => format!("local\tproposal {}\t\t\t\t\t", round.0),
     };
     let events =
         traces.iter().enumerate().flat_map(|(index, trace)| trace.iter().map(move |event| (index, event)));
