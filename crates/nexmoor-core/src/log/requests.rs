@@ -52,7 +52,7 @@ impl RoundRequests {
         self.is_client_waiting &= is_pending;
         match () {
             _ if self.call_count > self.answered.0 => RoundTrigger::FullPoll,
-            _ if self.is_client_waiting => RoundTrigger::Client,
+            _ if self.is_client_waiting => RoundTrigger::Urgent,
             _ => RoundTrigger::None,
         }
     }

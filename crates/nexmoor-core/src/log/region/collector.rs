@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 use super::context::{Action, Actions, Context};
 use super::full_poll::{FullPoll, Source, list_heard_elsewhere};
 use super::intake::{Delivery, Intake};
-use super::triggers::{DeviceBudgets, Triggers, get_batch_limit};
+use super::triggers::{DeviceBudgets, Request, Triggers, get_batch_limit};
 use crate::aggregator::{self, Aggregator, Event, State};
 use crate::crypto::Digest;
 use crate::log::batches::unite_tables;
@@ -65,8 +65,6 @@ struct Attempt {
     /// Whether the pool has been checked against the round's base table.
     is_checked: bool,
     full_poll: Option<FullPoll>,
-    /// The devices that the full poll has not waited for, since no path led to them.
-    unreachable: NodeSet,
     triggers: Triggers,
     /// Whether this member needs the round itself, whichever member holds the records.
     needs_rerun: bool,
@@ -181,15 +179,9 @@ impl Collector {
 
     /// Adds the trigger of `record`, which has arrived at `time`.
     fn charge_record(&mut self, context: &Context<'_>, record: &Record, time: Instant) {
-        let Attempt { triggers, unreachable, .. } = &mut self.attempt;
+        let triggers = &mut self.attempt.triggers;
         if let Some(entry) = context.find_entry(record.node) {
-            let trigger = self.budgets.charge_record(
-                context,
-                (entry, record),
-                triggers.highest,
-                unreachable.contains(record.node),
-            );
-            triggers.add_trigger(time, trigger);
+            triggers.add_request(time, self.budgets.charge_record(context, (entry, record), triggers.highest));
         }
     }
 
@@ -249,7 +241,7 @@ impl Collector {
     /// Asks for a round that runs every stage again.
     pub fn request_rerun(&mut self, now: Instant) {
         self.attempt.needs_rerun = true;
-        self.attempt.triggers.add_trigger(now, RoundTrigger::FullPoll);
+        self.attempt.triggers.add_request(now, RoundTrigger::FullPoll.into());
     }
 
     pub fn handle_certificate(&mut self) {
@@ -265,7 +257,7 @@ impl Collector {
     pub fn handle_failed_draft(&mut self, is_refused: bool) {
         let Attempt { aggregator, triggers, full_poll, batch_count, .. } = &mut self.attempt;
         aggregator.handle_event(Event::Abandoned);
-        triggers.add_trigger(Instant(0), triggers.highest);
+        triggers.add_request(Instant(0), triggers.highest.into());
         full_poll.iter_mut().for_each(|poll| poll.is_closed = false);
         if is_refused {
             (*full_poll, *batch_count) = (None, TableStore::MAX_TABLES_PER_LEADER.max(*batch_count));
@@ -338,14 +330,9 @@ impl Collector {
         {
             // These records have already waited for others, and the scheduled round waits for those of a full poll.
             let has_full_poll = own.is_some_and(|own| own.header.is_full_poll);
-            triggers.add_trigger(
-                Instant(0),
-                if has_full_poll {
-                    RoundTrigger::Straggler
-                } else {
-                    triggers.highest.max(RoundTrigger::Input)
-                },
-            );
+            let trigger = triggers.highest.max(RoundTrigger::Background);
+            let is_recovery = has_full_poll || trigger == RoundTrigger::Urgent;
+            triggers.add_request(Instant(0), if is_recovery { Request::RECOVERY } else { trigger.into() });
         } else if !is_best && triggers.pending.is_none() && self.attempt.is_awaited {
             // Pending records still get a batch, since the other leader may never offer its own.
             self.send_notice(RoundTrigger::None, actions);
@@ -459,29 +446,24 @@ impl Collector {
             (RoundTrigger::None, header.trigger > RoundTrigger::None);
         if let Some(poll) = attempt.full_poll.as_mut().filter(|_| ends_gather) {
             poll.is_closed = true;
-            attempt.unreachable = context
-                .get_nodes()
-                .iter()
-                .copied()
-                .filter(|node| !context.device.is_reachable(*node))
-                .collect();
         }
         actions.push(Action::StartDraft(table));
         Some(())
     }
 
-    /// Returns when the pending records close a batch, and tells the root of that batch. A waiting client's batch would delay the
-    /// phases of the latest round, or the round of a full poll, which a proposer may ask for and never propose.
+    /// Returns when the pending records close a batch, and tells the root of that batch. Only a recovery joins the round of a full
+    /// poll, unless its proposer does not propose that round. A waiting client's batch would also delay the phases of the latest one.
     fn poll_trigger(
         &mut self,
         context: &Context<'_>,
         progress: Progress,
         actions: &mut Actions,
     ) -> Option<Instant> {
-        let (trigger, poll) = (self.attempt.triggers.pending?.trigger, self.get_full_poll());
+        let (Request { trigger, is_recovery }, poll) = (self.attempt.triggers.pending?.request, self.get_full_poll());
         let timeout = poll.map(|poll| poll.end + context.environment.timing.get_round_timeout());
-        let is_held_back = trigger == RoundTrigger::Client
-            && (progress.is_computing
+        let is_held_back = !is_recovery
+            && trigger < RoundTrigger::FullPoll
+            && ((progress.is_computing && trigger == RoundTrigger::Urgent)
                 || timeout.is_some_and(|time| !actions.poll_deadline(Timer::FullPollProposalTimeout, time)));
         let counts = [self.attempt.batch_count, get_batch_limit(poll.is_some())];
         let time = self
@@ -489,7 +471,8 @@ impl Collector {
             .triggers
             .find_close_time(context, counts, self.get_draft().is_some())
             .filter(|_| !is_held_back)?;
-        if self.attempt.announced_trigger < trigger && trigger < RoundTrigger::Client {
+        // A client's batch closes at once.
+        if self.attempt.announced_trigger < trigger && (is_recovery || trigger == RoundTrigger::Background) {
             self.send_notice(trigger, actions);
         }
         Some(time).filter(|_| !progress.is_proposed)
@@ -514,7 +497,7 @@ impl Collector {
         }
         let Attempt { aggregator, full_poll, triggers, is_checked, is_awaited, .. } = &self.attempt;
         let is_batch_near = full_poll.is_some()
-            || triggers.highest > RoundTrigger::Input
+            || triggers.highest > RoundTrigger::Background
             || context.environment.get_due_cycle().is_none();
         // Further chunks could displace those of the draft at its signers.
         if is_batch_near && !matches!(aggregator.get_state(), State::Certifying(_)) {

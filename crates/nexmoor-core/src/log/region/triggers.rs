@@ -75,24 +75,39 @@ impl DeviceBudget {
     }
 }
 
+/// What a record asks of its leader.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Request {
+    pub trigger: RoundTrigger,
+    /// Whether its device has restarted or has missed the full poll. Such devices come in groups, which one round should count.
+    pub is_recovery: bool,
+}
+
+impl From<RoundTrigger> for Request {
+    fn from(trigger: RoundTrigger) -> Self {
+        Self { trigger, is_recovery: false }
+    }
+}
+
+impl Request {
+    pub const RECOVERY: Self = Self { trigger: RoundTrigger::Urgent, is_recovery: true };
+}
+
 impl DeviceBudgets {
-    /// Returns the trigger of `record`, which `entry` admits. `pending` is the trigger of the other records, and
-    /// `was_unreachable` says that the full poll has not waited for this one.
+    /// Returns the request of `record`, which `entry` admits. `pending` is the trigger of the other records.
     pub fn charge_record(
         &mut self,
         context: &Context<'_>,
         (entry, record): (&Entry, &Record),
         pending: RoundTrigger,
-        was_unreachable: bool,
-    ) -> RoundTrigger {
-        let (environment, round) = (context.environment, context.get_round());
-        if self.0 != environment.get_cycle_position().cycle {
-            *self = Self(environment.get_cycle_position().cycle, BTreeMap::new());
+    ) -> Request {
+        let (environment, round, mesh) = (context.environment, context.get_round(), context.get_mesh());
+        if self.0 != context.get_cycle() {
+            *self = Self(context.get_cycle(), BTreeMap::new());
         }
-        let mesh = context.get_mesh();
         let is_awaited = context.latest.is_timed_out(record.node)
             || context.is_listed(record.node, |membership| &membership.missing);
-        let is_recovery = entry.record_version.boot != record.record_version.boot
+        let has_returned = entry.record_version.boot != record.record_version.boot
             || (is_awaited && !repeats_conflict(entry, record));
         // An accused device's records pass only now and then, and each would cost a round. One accuser may be lying, so the
         // device must also be excluded, unreachable, or without another neighbor.
@@ -103,31 +118,24 @@ impl DeviceBudgets {
                     || !context.device.is_reachable(record.node))
         };
         let has_input = has_new_input(entry, record) && !is_accused();
-        let has_change = is_recovery || has_input || entry.is_faulty || entry.accused & !record.accused != 0;
-        // The client of a device that has restarted or returned waits for the other such devices too.
-        let trigger = match () {
-            _ if record.proves_fault(mesh) => return RoundTrigger::None,
-            _ if record.trigger == RoundTrigger::FullPoll => RoundTrigger::FullPoll,
-            _ if is_recovery => RoundTrigger::Recovery,
-            _ if has_input && is_straggler(environment, record) && was_unreachable => RoundTrigger::Recovery,
-            _ if has_input && is_straggler(environment, record) => RoundTrigger::Straggler,
-            _ => record.trigger.max(if has_change { RoundTrigger::Input } else { RoundTrigger::None }),
+        let has_change = has_returned || has_input || entry.is_faulty || entry.accused & !record.accused != 0;
+        let select_background = |is_needed| if is_needed { RoundTrigger::Background } else { RoundTrigger::None };
+        let request = match () {
+            _ if record.proves_fault(mesh) => return Request::default(),
+            _ if record.trigger == RoundTrigger::FullPoll => RoundTrigger::FullPoll.into(),
+            _ if has_returned || (has_input && is_straggler(environment, record)) => Request::RECOVERY,
+            _ => record.trigger.max(select_background(has_change)).into(),
         };
         let budget = self.1.entry(record.node).or_default();
-        let is_limited =
-            budget.is_limited(environment, round, pending >= trigger.max(RoundTrigger::Recovery));
-        budget.has_full_poll |= trigger == RoundTrigger::FullPoll;
+        let is_limited = budget.is_limited(environment, round, pending >= request.trigger.max(RoundTrigger::Urgent));
+        budget.has_full_poll |= request.trigger == RoundTrigger::FullPoll;
+        // The scheduled round is not one that the device has asked for.
+        let is_free = request.trigger < RoundTrigger::Urgent
+            || (request.is_recovery && !has_returned && !context.latest.used_cycles.contains(self.0));
         match () {
-            _ if is_limited => {
-                if has_input || (is_recovery && !record.is_input_current) {
-                    RoundTrigger::Input
-                } else {
-                    RoundTrigger::None
-                }
-            }
-            _ if trigger < RoundTrigger::Recovery || budget.charge_round(environment, round) => trigger,
-            _ if has_change => RoundTrigger::Input,
-            _ => RoundTrigger::None,
+            _ if is_limited => select_background(has_input || (has_returned && !record.is_input_current)).into(),
+            _ if is_free || budget.charge_round(environment, round) => request,
+            _ => select_background(has_change).into(),
         }
     }
 }
@@ -135,16 +143,16 @@ impl DeviceBudgets {
 /// The records with a trigger that the latest batch lacks.
 #[derive(Clone, Copy)]
 pub(super) struct Pending {
-    /// Their most urgent trigger.
-    pub trigger: RoundTrigger,
-    /// When the first and the latest arrived. Beside more urgent records, those with only a new input do not count.
+    /// Their highest trigger, and whether one of them is part of a recovery.
+    pub request: Request,
+    /// When the first and the latest arrived. Beside urgent records, those with only a new input do not count.
     times: [Instant; 2],
 }
 
 /// The triggers of one round's records.
 #[derive(Default)]
 pub(super) struct Triggers {
-    /// The most urgent of all.
+    /// The highest of all.
     pub highest: RoundTrigger,
     pub pending: Option<Pending>,
 }
@@ -155,15 +163,16 @@ pub(super) fn get_batch_limit(has_full_poll: bool) -> usize {
 }
 
 impl Triggers {
-    /// Notes a record with `trigger` that has arrived at `time`.
-    pub fn add_trigger(&mut self, time: Instant, trigger: RoundTrigger) {
-        if trigger > RoundTrigger::None {
-            self.highest = self.highest.max(trigger);
-            self.pending
-                .take_if(|pending| pending.trigger == RoundTrigger::Input && trigger > RoundTrigger::Input);
-            let pending = self.pending.get_or_insert(Pending { trigger, times: [time; 2] });
-            pending.trigger = pending.trigger.max(trigger);
-            if trigger > RoundTrigger::Input || pending.trigger == RoundTrigger::Input {
+    /// Notes a record with `request` that has arrived at `time`.
+    pub fn add_request(&mut self, time: Instant, request: Request) {
+        let is_urgent = |request: Request| request.trigger > RoundTrigger::Background;
+        if request.trigger > RoundTrigger::None {
+            self.highest = self.highest.max(request.trigger);
+            self.pending.take_if(|pending| is_urgent(request) && !is_urgent(pending.request));
+            let pending = self.pending.get_or_insert(Pending { request, times: [time; 2] });
+            pending.request.trigger = pending.request.trigger.max(request.trigger);
+            pending.request.is_recovery |= request.is_recovery;
+            if is_urgent(request) == is_urgent(pending.request) {
                 pending.times[1] = pending.times[1].max(time);
             }
         }
@@ -177,30 +186,25 @@ impl Triggers {
         [batch_count, batch_limit]: [usize; 2],
         has_draft: bool,
     ) -> Option<Instant> {
-        let (Pending { trigger, times: [first, latest] }, environment) = (self.pending?, context.environment);
+        let (Pending { request, times: [first, latest] }, environment) = (self.pending?, context.environment);
+        let is_background = request.trigger == RoundTrigger::Background;
         let is_carried_over = environment.fits_before_scheduled_round()
-            && environment.precedes_cycle(if trigger == RoundTrigger::Input { latest } else { first });
+            && environment.precedes_cycle(if is_background { latest } else { first });
         (environment.has_spare_time() || is_carried_over).then_some(())?;
         let (remaining_count, transit_time) = (batch_limit.saturating_sub(batch_count), context.transit_time);
         let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
-        Some(match trigger {
+        Some(match () {
             _ if remaining_count == 0 && has_draft => return None,
             // The round may be far off, so the last batches are kept for the final records. A pause in a stream of
             // them, as in a crash loop, may use up one.
             _ if (1..=2).contains(&remaining_count) => latest + quiet_time * 2,
-            RoundTrigger::None | RoundTrigger::Input
-                if environment.get_due_cycle().is_none() && !is_carried_over =>
-            {
-                return None;
-            }
-            RoundTrigger::None | RoundTrigger::Input => latest + quiet_time,
-            RoundTrigger::Straggler | RoundTrigger::Recovery => {
+            _ if is_background && environment.get_due_cycle().is_none() && !is_carried_over => return None,
+            _ if is_background => latest + quiet_time,
+            _ if request.is_recovery && request.trigger == RoundTrigger::Urgent => {
                 (latest + transit_time / 2).min(first + transit_time * 4)
             }
-            RoundTrigger::Client | RoundTrigger::FullPoll if remaining_count == 0 => first,
-            RoundTrigger::Client | RoundTrigger::FullPoll => {
-                first + environment.timing.get_batch_interval() / 4 * (1 << batch_count.saturating_sub(1))
-            }
+            _ if remaining_count == 0 => first,
+            _ => first + environment.timing.get_batch_interval() / 4 * (1 << batch_count.saturating_sub(1)),
         })
     }
 }

@@ -231,7 +231,7 @@ impl ShardCollector {
             .filter(|passed| passed.signed.content.record_version.boot == version.boot);
         // An unconfirmed boot waits for a round or for a hint.
         let boot_count = record.ancestry.boots.len();
-        let is_urgent = record.trigger > RoundTrigger::Input
+        let is_urgent = record.trigger > RoundTrigger::Background
             || (!record.is_input_current || boot_count > 0)
                 && passed
                     .as_ref()

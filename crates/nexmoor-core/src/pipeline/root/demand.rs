@@ -1,6 +1,6 @@
 //! Derives the [`Demand`] for a round from the summaries, the operator's commands and the clocks.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 
 use super::scheduler::Demand;
 use super::summaries::{HeldSummary, Summaries};
@@ -10,9 +10,6 @@ use crate::log::build_input_clock;
 use crate::runtime::Runtime;
 use crate::timer::Timer;
 use crate::wire::{OperatorValues, RoundTrigger};
-
-/// The reciprocal of the share of the devices that counts as many.
-const MANY_DEVICES_DIVISOR: usize = 100;
 
 /// Returns whether the log itself needs a round: for a step of the clocks, an `absence_timeout` or a log migration.
 fn poll_log_repair(runtime: &mut Runtime) -> bool {
@@ -56,8 +53,8 @@ impl DemandMonitor {
                 .list_summaries()
                 .any(|held| previous.unreadable_regions.contains(&held.summary.region));
         (summaries.list_summaries().map(|held| held.summary.get_trigger()))
-            .chain(has_command.then_some(RoundTrigger::Input))
-            .chain(is_recovery.then_some(RoundTrigger::Recovery))
+            .chain(has_command.then_some(RoundTrigger::Background))
+            .chain(is_recovery.then_some(RoundTrigger::Urgent))
             .max()
             .unwrap_or_default()
     }
@@ -69,11 +66,7 @@ impl DemandMonitor {
         trigger: RoundTrigger,
     ) -> Option<Demand> {
         (trigger > RoundTrigger::None).then_some(())?;
-        let (mut record_counts, mut tables) = (BTreeMap::new(), BTreeSet::new());
-        for HeldSummary { summary, .. } in summaries.list_summaries() {
-            let count = record_counts.entry(summary.region).or_insert(0);
-            *count = summary.record_count.max(*count);
-        }
+        let mut tables = BTreeSet::new();
         // Stand-ins summarize the same table again.
         let triggering = (summaries.list_summaries()).filter(|held| {
             held.summary.get_trigger() > RoundTrigger::None && tables.insert(held.summary.table)
@@ -83,19 +76,11 @@ impl DemandMonitor {
             notices.map(|notice| notice.start).max().unwrap_or(held.arrival)
         };
         let summary_time = triggering.map(find_time).max();
-        let (record_count, environment) =
-            (record_counts.values().sum::<u32>() as usize, &runtime.environment);
-        let header = runtime.get_latest_proposal().get_header();
         Some(Demand {
-            is_urgent: trigger >= RoundTrigger::Recovery,
-            // Every device needs the round that finds the missing ones.
-            is_widespread: trigger >= RoundTrigger::Client
-                || header.is_some_and(|header| !header.membership.missing.is_empty())
-                || (record_count > 1
-                    && record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count()),
+            is_urgent: trigger >= RoundTrigger::Urgent,
             // In a window, only a record from before it, or an urgent one, closes a batch.
             is_carried_over: summary_time.is_some()
-                || (trigger == RoundTrigger::Input && environment.precedes_cycle(self.1)),
+                || (trigger == RoundTrigger::Background && runtime.environment.precedes_cycle(self.1)),
             latest_time: summary_time.unwrap_or_default().max(self.1),
         })
     }

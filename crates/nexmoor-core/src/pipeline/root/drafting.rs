@@ -5,6 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::gathering::{Action, Context, Gathering, RegionStatus};
+use super::notices::RESTART_SPREAD;
 use super::proposal::build_proposal;
 use super::regions::{describe_region, find_passed_proposer, request_full_poll, request_summary};
 use super::scheduler::Plan;
@@ -84,12 +85,14 @@ impl Drafter {
             ..describe_region(runtime, summaries, plan, (*region, *best))
         };
         let notices = summaries.list_notices().filter(|held| !held.is_fulfilled);
-        let recoveries =
-            summaries.list_summaries().filter(|held| held.summary.get_trigger() == RoundTrigger::Recovery);
+        let recoveries = summaries.list_summaries().filter(|held| {
+            let mut notices = summaries.list_notices().map(|held| held.notice);
+            notices.any(|notice| (notice.region, notice.trigger) == (held.summary.region, RoundTrigger::Urgent))
+        });
         // Devices that return together have a common cause, which may have hit other regions for a little longer.
         let find_recovery_time = |held: &HeldSummary| {
             let is_group = held.summary.record_count > 1 && selected.len() > 1;
-            held.arrival + runtime.environment.timing.get_timeout(0) * u32::from(is_group)
+            held.arrival + RESTART_SPREAD * u32::from(is_group)
         };
         let context = Context {
             plan: plan.clone(),

@@ -195,7 +195,7 @@ impl EvictionMonitor {
     pub fn get_trigger(&self) -> RoundTrigger {
         match self.is_resolved && self.is_replaceable {
             false => RoundTrigger::None,
-            true if self.findings.stalled_regions.is_empty() => RoundTrigger::Recovery,
+            true if self.findings.stalled_regions.is_empty() => RoundTrigger::Urgent,
             true => RoundTrigger::FullPoll,
         }
     }

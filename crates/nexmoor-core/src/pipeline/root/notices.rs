@@ -5,8 +5,19 @@
 
 use alloc::collections::BTreeMap;
 
+use crate::environment::Environment;
+use crate::time::Duration;
 use crate::wire::{Notice, RoundTrigger, Summary};
 use crate::{Instant, NodeId, ZoneId};
+
+/// Devices that restart together connect up to this far apart, so the notice of the rest may follow a region's batch.
+pub(super) const RESTART_SPREAD: Duration = Duration::from_secs(1);
+
+/// Returns how long a round waits for an announced batch. A further round would take about as long.
+pub(super) fn get_notice_lifetime(environment: &Environment) -> Duration {
+    let timing = environment.timing;
+    (timing.get_round_time() + timing.get_timeout(0) * 2).min(timing.get_round_timeout() / 2)
+}
 
 pub(super) struct HeldNotice {
     pub notice: Notice,
@@ -34,12 +45,10 @@ impl Notices {
         mut summaries: impl Iterator<Item = &'a Summary>,
     ) {
         let key = (notice.region, leader);
-        // The scheduled round waits only for a straggler, so the notice of a later batch must not end that wait.
+        // An urgent round waits only for urgent batches, so the notice of a later input must not end that wait.
         let is_replaced = |held: &HeldNotice| {
-            let awaits_straggler = !held.is_fulfilled && held.notice.trigger == RoundTrigger::Straggler;
             held.notice.time_ms <= notice.time_ms
-                && (!awaits_straggler
-                    || matches!(notice.trigger, RoundTrigger::None | RoundTrigger::Straggler))
+                && (held.is_fulfilled || notice.trigger == RoundTrigger::None || notice.trigger >= held.notice.trigger)
         };
         if self.0.get(&key).is_none_or(is_replaced) {
             let is_fulfilled = notice.trigger == RoundTrigger::None
@@ -89,7 +98,7 @@ mod tests {
             closed_ms,
             depth: 0,
             is_full_poll: false,
-            trigger: RoundTrigger::Input,
+            trigger: RoundTrigger::Background,
         };
         Summary {
             round: Round(1),
@@ -124,9 +133,9 @@ mod tests {
         {
             let (summary, [mut earlier, mut later]) =
                 (create_summary(region, closed_ms), <[Notices; 2]>::default());
-            add_notice(&mut earlier, 3, 10, RoundTrigger::Recovery, &[]);
+            add_notice(&mut earlier, 3, 10, RoundTrigger::Urgent, &[]);
             earlier.handle_summary(&summary);
-            add_notice(&mut later, 3, 10, RoundTrigger::Recovery, &[summary]);
+            add_notice(&mut later, 3, 10, RoundTrigger::Urgent, &[summary]);
             assert_eq!(
                 [earlier, later].map(|notices| list_awaited_leaders(&notices).is_empty()),
                 [expected; 2]
@@ -138,10 +147,10 @@ mod tests {
     fn a_leader_withdraws_only_its_own_notice_and_a_delayed_one_does_not_return() {
         let mut notices = Notices::default();
         for (leader, time_ms, trigger) in [
-            (3, 10, RoundTrigger::Input),
-            (4, 10, RoundTrigger::Input),
+            (3, 10, RoundTrigger::Background),
+            (4, 10, RoundTrigger::Background),
             (3, 11, RoundTrigger::None),
-            (3, 10, RoundTrigger::Input),
+            (3, 10, RoundTrigger::Background),
         ] {
             add_notice(&mut notices, leader, time_ms, trigger, &[]);
         }
@@ -149,25 +158,25 @@ mod tests {
     }
 
     #[test]
-    fn the_notice_of_a_straggler_stays_until_its_summary_arrives() {
+    fn an_urgent_notice_stays_until_its_summary_arrives() {
         let mut notices = Notices::default();
         let get_trigger = |notices: &Notices| notices.list_notices().next().unwrap().notice.trigger;
-        add_notice(&mut notices, 3, 10, RoundTrigger::Straggler, &[]);
-        add_notice(&mut notices, 3, 20, RoundTrigger::Recovery, &[]);
-        assert_eq!(get_trigger(&notices), RoundTrigger::Straggler);
+        add_notice(&mut notices, 3, 10, RoundTrigger::Urgent, &[]);
+        add_notice(&mut notices, 3, 20, RoundTrigger::Background, &[]);
+        assert_eq!(get_trigger(&notices), RoundTrigger::Urgent);
         notices.handle_summary(&create_summary(1, Some(15)));
-        add_notice(&mut notices, 3, 30, RoundTrigger::Recovery, &[]);
-        assert_eq!(get_trigger(&notices), RoundTrigger::Recovery);
+        add_notice(&mut notices, 3, 30, RoundTrigger::Background, &[]);
+        assert_eq!(get_trigger(&notices), RoundTrigger::Background);
     }
 
     #[test]
     fn a_decision_keeps_only_the_current_notices_that_it_leaves_open() {
         let mut notices = Notices::default();
         for (leader, time_ms, trigger) in [
-            (3, 10, RoundTrigger::Input),
-            (4, 20, RoundTrigger::Input),
+            (3, 10, RoundTrigger::Background),
+            (4, 20, RoundTrigger::Background),
             (5, 20, RoundTrigger::None),
-            (6, 20, RoundTrigger::Input),
+            (6, 20, RoundTrigger::Background),
         ] {
             add_notice(&mut notices, leader, time_ms, trigger, &[create_summary(1, Some(20))]);
         }

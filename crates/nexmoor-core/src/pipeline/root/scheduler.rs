@@ -15,11 +15,10 @@ use crate::{Instant, ZoneId};
 /// Rounds may keep the leader's radio busy for the reciprocal of this as a share of the time. The airtime is measured,
 /// so rounds become rarer when losses and repetitions make them dearer. See `journal/decisions/overload.md`.
 const BUDGET_DIVISOR: u32 = 12;
-/// The refill time up to which the budget admits a round that few devices need. So single restarts share the one round
-/// that may follow the scheduled one at once.
-const NARROW_BURST: Duration = Duration::from_secs(160);
-/// The same for [`Demand::is_widespread`], so that a recovery gets several rounds in a row.
-const WIDE_BURST: Duration = Duration::from_secs(420);
+/// The size of the token bucket, as its refill time. A recovery or a few waiting clients thus get several rounds in a row.
+const BUCKET_SIZE: Duration = Duration::from_secs(420);
+/// The part of the bucket that background rounds may use.
+const BACKGROUND_SHARE: Duration = Duration::from_secs(160);
 /// The refill time of the radio's duty-cycle budget when a quarter of it is used.
 const MAX_DUTY_REFILL_TIME: Duration = Duration::from_secs(225);
 
@@ -28,8 +27,6 @@ const MAX_DUTY_REFILL_TIME: Duration = Duration::from_secs(225);
 pub(super) struct Demand {
     /// Whether a client waits or the mesh recovers. Otherwise only inputs or operator commands are new.
     pub is_urgent: bool,
-    /// Whether many devices need the round, or a client waits for it.
-    pub is_widespread: bool,
     /// Whether it arose before the input window, so that it does not wait for the window's end.
     pub is_carried_over: bool,
     /// When its latest cause arrived.
@@ -152,13 +149,13 @@ impl Scheduler {
             core::mem::replace(&mut self.airtime, is_running.then_some(environment.airtime))
         {
             let charged = self.budget_end.max(now) + (environment.airtime - previous) * BUDGET_DIVISOR;
-            self.budget_end = charged.min(now + WIDE_BURST + MAX_BUDGET_WAIT);
+            self.budget_end = charged.min(now + BUCKET_SIZE + MAX_BUDGET_WAIT);
         }
     }
 
-    /// Returns whether a round for few devices has to wait for the budget. A planned one has been admitted.
+    /// Returns whether a background round has to wait for the budget. A planned one has been admitted.
     pub fn is_budget_spent(&self, now: Instant) -> bool {
-        self.get_plan().is_none() && self.budget_end > now + NARROW_BURST
+        self.get_plan().is_none() && self.budget_end > now + BACKGROUND_SHARE
     }
 
     /// Returns whether the full poll that follows a round with missing devices is due.
@@ -169,21 +166,15 @@ impl Scheduler {
     /// Returns whether a round for `demand` may start now. `earliest` is when the previous one leaves it the radio.
     fn poll_admission(&mut self, environment: &mut Environment, demand: Demand, earliest: Instant) -> bool {
         let (timing, deadline) = (environment.timing, environment.mesh.get_policy().deadline);
-        let burst = if demand.is_widespread { WIDE_BURST } else { NARROW_BURST };
-        let budget_time = environment.now + (self.budget_end - environment.now).saturating_sub(burst);
-        // The budget rations demands that never stop. A round soon follows the last of them, and the first one beyond
-        // the budget may be for the last devices of a recovery.
-        let is_rationed = !demand.is_widespread && (self.overdraft_count > 0 || !demand.is_urgent);
-        let interval = timing.get_round_airtime() * BUDGET_DIVISOR * u32::from(is_rationed);
-        let base_time = (deadline / 5).max(timing.get_round_time() / 2);
-        // The wait doubles, but leaves time for the round wherever the deadline can be met.
-        let limit = if timing.get_round_time() * 3 < deadline { deadline / 2 } else { Duration::MAX };
-        let quiet_time = (base_time * (1 << self.overdraft_count.min(8))).max(interval).min(limit);
-        // A record that has just missed a round needs two. So the wait counts from that one while the duty cycle allows it.
-        let quiet_end = match limit < Duration::MAX && environment.budget_refill_time < MAX_DUTY_REFILL_TIME {
-            true => (earliest + quiet_time).max(demand.latest_time + base_time),
-            false => demand.latest_time.max(earliest) + quiet_time,
-        };
+        let share = if demand.is_urgent { BUCKET_SIZE } else { BACKGROUND_SHARE };
+        let budget_time = environment.now + (self.budget_end - environment.now).saturating_sub(share);
+        // The budget rations demands that never stop, so a round also follows a pause in them. The gap before it doubles, but
+        // leaves time for the round wherever the deadline and the duty cycle allow.
+        let pause = (deadline / 5).max(timing.get_round_time() / 2);
+        let is_limited =
+            timing.get_round_time() * 3 < deadline && environment.budget_refill_time < MAX_DUTY_REFILL_TIME;
+        let gap = (pause * (1 << self.overdraft_count.min(8))).min(if is_limited { deadline / 2 } else { Duration::MAX });
+        let quiet_end = (earliest + gap).max(demand.latest_time + pause);
         let is_in_window = environment.get_cycle_position().is_in_window;
         let has_time = (is_in_window && demand.is_urgent && environment.has_spare_time())
             || ((!is_in_window || demand.is_carried_over) && environment.fits_before_scheduled_round());
@@ -270,15 +261,15 @@ mod tests {
     }
 
     #[test]
-    fn a_spent_budget_delays_a_narrow_demand_until_it_stops() {
-        let poll_demand = |is_widespread, age_s: u64| {
+    fn a_spent_budget_delays_a_background_demand_until_it_stops() {
+        let poll_demand = |is_urgent, age_s: u64| {
             let mut state = (Scheduler::default(), Environment::for_ring(7));
             for airtime_s in [0, 25] {
                 state.1.airtime = Duration::from_secs(airtime_s);
                 state.0.charge_airtime(&state.1, true);
             }
             let demand = Demand {
-                is_widespread,
+                is_urgent,
                 latest_time: Instant((100 - age_s) * 1_000_000),
                 ..Demand::default()
             };

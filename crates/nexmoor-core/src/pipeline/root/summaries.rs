@@ -2,7 +2,7 @@
 
 use super::failures::verify_report;
 use super::limiter::RoundLimiter;
-use super::notices::{HeldNotice, Notices};
+use super::notices::{HeldNotice, Notices, get_notice_lifetime};
 use super::proposal::build_proposal;
 use super::regions::find_passed_proposer;
 use crate::log::{is_recent, rank_batch};
@@ -67,7 +67,7 @@ pub(super) fn is_eagerly_endorsed(mesh: &Mesh, proposal: &Proposal) -> bool {
 
 /// Returns when the batch of `held` is no longer expected.
 pub(super) fn get_notice_expiry(environment: &Environment, held: &HeldNotice) -> Instant {
-    held.start + environment.timing.get_round_timeout() / 2
+    held.start + get_notice_lifetime(environment)
 }
 
 impl Summaries {

@@ -85,10 +85,8 @@ fn a_notice_alone_starts_no_round() {
     let round = get_next_round(&simulation, members[0]);
     for region in [simulation.get_mesh().get_regions()[0], ZoneId(u32::MAX)] {
         for trigger in [
-            RoundTrigger::Input,
-            RoundTrigger::Straggler,
-            RoundTrigger::Recovery,
-            RoundTrigger::Client,
+            RoundTrigger::Background,
+            RoundTrigger::Urgent,
             RoundTrigger::FullPoll,
         ] {
             send_notice(
@@ -122,7 +120,7 @@ fn endless_notices_delay_a_round_by_at_most_three_quarters_of_a_round_timeout() 
         (simulation.get_time_s() - start_s, simulation.get_mesh().get_round_timeout().as_secs_f64())
     };
     let [(usual_s, timeout_s), (delayed_s, _)] =
-        [RoundTrigger::None, RoundTrigger::Straggler].map(measure_time_s);
+        [RoundTrigger::None, RoundTrigger::Urgent].map(measure_time_s);
     assert!(
         usual_s < delayed_s && delayed_s < usual_s + 0.75 * timeout_s + NOTICE_INTERVAL_S,
         "{delayed_s} s instead of {usual_s} s"

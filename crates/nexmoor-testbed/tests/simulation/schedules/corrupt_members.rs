@@ -140,7 +140,7 @@ fn a_device_that_keeps_sending_each_member_another_record_stops_no_round() {
                 ..injector.get_record_version()
             };
             let record =
-                Record { node: corrupt, record_version, trigger: RoundTrigger::Client, ..Record::default() };
+                Record { node: corrupt, record_version, trigger: RoundTrigger::Urgent, ..Record::default() };
             let record = injector.sign_value(simulation, record);
             (*target, Item::Record { record, needs_reply: true, is_for_recipient: true })
         };
