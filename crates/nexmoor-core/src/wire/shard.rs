@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::packed_rows::{pack_rows, unpack_rows};
 use crate::crypto::{Digest, encode_value};
 use crate::table::{decode_boot, decode_real, encode_boot, encode_real};
-use crate::wire::{ChunkId, Input, NodeSet, Reading, Record, Signatures, Statement};
+use crate::wire::{Boot, ChunkId, Input, NodeSet, Reading, Record, RecordVersion, Signatures, Statement};
 use crate::{NodeId, Round, ZoneId};
 
 /// The columns that precede those of the values, of which there are two for each.
-const FIXED_COLUMN_COUNT: usize = 8;
+const FIXED_COLUMN_COUNT: usize = 9 + 2 * ROW_BOOT_COUNT;
+/// The boots of an ancestry that have columns. A restarted device lists one or two.
+const ROW_BOOT_COUNT: usize = 2;
 /// A record that lists more boots keeps its signature, so that a batch has a bounded size.
 const MAX_BOOT_COUNT: usize = 8;
 
@@ -77,71 +79,86 @@ impl PackedShardBatch {
     }
 }
 
-/// Replaces each boot in `record` by its difference from `boot`, and the checksum by its difference from the right one.
-/// Applying it twice restores the record.
-fn mask_record(record: &mut Record, boot: u64) {
-    let ids = record.input.iter_mut().map(|input| &mut input.id).chain(&mut record.ancestry.boots);
-    for version in ids.chain([&mut record.record_version]) {
-        version.boot = decode_boot(encode_boot(version.boot) ^ boot);
+/// The boots that a row's reader knows: the record's own, those of the reference, and those in earlier columns. A known
+/// boot is coded as its index, so a restart costs only its new boot.
+struct KnownBoots(Vec<Boot>);
+
+impl KnownBoots {
+    fn new(own: Boot, reference: &Record) -> Self {
+        let input_boot = reference.input.as_ref().map_or(own, |input| input.id.boot);
+        Self(Vec::from([own, reference.record_version.boot, input_boot]))
     }
-    if let Some(Reading { values, checksum, .. }) = record.input.as_mut().map(|input| &mut input.reading) {
-        let expected = Reading::new(values.clone(), 0).checksum;
-        *checksum = core::array::from_fn(|index| checksum[index] ^ expected[index]);
+
+    fn encode_version(&mut self, RecordVersion { boot, sequence }: RecordVersion) -> [u64; 2] {
+        let index = self.0.iter().position(|known| *known == boot);
+        let code = index.map_or(encode_boot(boot) + self.0.len() as u64, |index| index as u64);
+        self.0.push(boot);
+        [code, sequence.into()]
     }
+
+    fn decode_version(&mut self, [code, sequence]: [u64; 2]) -> RecordVersion {
+        let boot = code.checked_sub(self.0.len() as u64).map_or_else(|| self.0[code as usize], decode_boot);
+        self.0.push(boot);
+        RecordVersion { boot, sequence: sequence as u32 }
+    }
+}
+
+/// Returns the difference of the checksum in `reading` from the right one.
+fn mask_checksum(reading: &Reading, checksum: [u8; 4]) -> u32 {
+    u32::from_le_bytes(checksum) ^ u32::from_le_bytes(Reading::new(reading.values.clone(), 0).checksum)
 }
 
 /// Returns the row of `record`, and a template of its other fields, which most records share. Column 0 is left for the
 /// number of that template.
-fn split_record(record: &Record, field_count: usize) -> (Vec<u64>, Record) {
-    let (mut template, boot) =
-        (Record { node: NodeId(0), ..record.clone() }, encode_boot(record.record_version.boot));
-    mask_record(&mut template, boot);
-    let mut row = Vec::from([
-        0,
-        boot,
-        take(&mut template.record_version.sequence).into(),
-        take(&mut template.accused).into(),
-    ]);
+fn split_record(record: &Record, reference: &Record, field_count: usize) -> (Vec<u64>, Record) {
+    let mut template = Record { node: NodeId(0), ..record.clone() };
+    let RecordVersion { boot, sequence } = take(&mut template.record_version);
+    let (accused, confirmed_round) = (take(&mut template.accused), take(&mut template.ancestry.confirmed_round));
+    let mut row = Vec::from([0, encode_boot(boot), sequence.into(), accused.into(), confirmed_round.0]);
+    let mut known = KnownBoots::new(boot, reference);
+    for index in 0..ROW_BOOT_COUNT {
+        row.extend(template.ancestry.boots.get_mut(index).map_or([0; 2], |version| known.encode_version(take(version))));
+    }
     if let Some(Input { id, reading }) = &mut template.input {
-        let (id, checksum) = (take(id), u32::from_le_bytes(take(&mut reading.checksum)));
-        row.extend([
-            encode_boot(id.boot),
-            id.sequence.into(),
-            take(&mut reading.submitted_s),
-            checksum.into(),
-        ]);
+        let checksum = take(&mut reading.checksum);
+        row.extend(known.encode_version(take(id)));
+        row.extend([take(&mut reading.submitted_s), mask_checksum(reading, checksum).into()]);
         row.extend(reading.values.iter_mut().flat_map(take).flat_map(encode_real));
     }
     row.resize(FIXED_COLUMN_COUNT + 2 * field_count, 0);
     (row, template)
 }
 
-fn join_record(node: NodeId, row: &[u64], template: &Record) -> Option<Record> {
-    let (&[_, boot, sequence, accused, input_boot, input_sequence, submitted_s, checksum], values) =
-        row.split_first_chunk()?;
-    let mut record = Record { node, accused: accused as u16, ..template.clone() };
-    record.record_version.sequence = sequence as u32;
-    if let Some(Input { id, reading }) = &mut record.input {
-        (id.boot, id.sequence) = (decode_boot(input_boot), input_sequence as u32);
-        (reading.submitted_s, reading.checksum) = (submitted_s, (checksum as u32).to_le_bytes());
-        reading
-            .values
-            .iter_mut()
-            .for_each(|held| *held = values.as_chunks().0.iter().copied().map(decode_real).collect());
+fn join_record(node: NodeId, row: &[u64], template: &Record, reference: &Record) -> Option<Record> {
+    let (&[_, boot, sequence, accused, confirmed_round], rest) = row.split_first_chunk()?;
+    let (boots, rest) = rest.as_chunks().0.split_at_checked(ROW_BOOT_COUNT)?;
+    let (&[input_id, [submitted_s, checksum]], values) = rest.split_first_chunk()?;
+    let record_version = RecordVersion { boot: decode_boot(boot), sequence: sequence as u32 };
+    let mut record = Record { node, record_version, accused: accused as u16, ..template.clone() };
+    let mut known = KnownBoots::new(record_version.boot, reference);
+    record.ancestry.confirmed_round = Round(confirmed_round);
+    for (version, columns) in record.ancestry.boots.iter_mut().zip(boots) {
+        *version = known.decode_version(*columns);
     }
-    mask_record(&mut record, boot);
+    if let Some(Input { id, reading }) = &mut record.input {
+        reading.values.iter_mut().for_each(|held| *held = values.iter().copied().map(decode_real).collect());
+        (*id, reading.submitted_s) = (known.decode_version(input_id), submitted_s);
+        reading.checksum = mask_checksum(reading, (checksum as u32).to_le_bytes()).to_le_bytes();
+    }
     Some(record)
 }
 
-/// Returns for each of `nodes` the row and the template of its record in `reference`, or else of an empty record.
+/// Returns for each of `nodes` its record in `reference`, or else an empty one, with the row and the template of that.
 fn split_references(
     nodes: impl Iterator<Item = NodeId>,
     reference: &[Record],
     field_count: usize,
-) -> (Vec<Vec<u64>>, Vec<Record>) {
-    let split = |node| match reference.binary_search_by_key(&node, |record| record.node) {
-        Ok(index) => split_record(&reference[index], field_count),
-        Err(_) => split_record(&Record::default(), field_count),
+) -> (Vec<Vec<u64>>, Vec<(Record, Record)>) {
+    let split = |node| {
+        let index = reference.binary_search_by_key(&node, |record| record.node);
+        let record = index.map_or_else(|_| Record::default(), |index| reference[index].clone());
+        let (row, template) = split_record(&record, &record, field_count);
+        (row, (record, template))
     };
     nodes.map(split).unzip()
 }
@@ -166,9 +183,9 @@ pub fn pack_records(
     let (references, reference_templates) =
         split_references(records.iter().map(|record| record.node), reference, field_count);
     let (mut rows, mut templates) = (Vec::new(), Vec::new());
-    for (record, reference_template) in records.iter().zip(&reference_templates) {
+    for (record, (reference, reference_template)) in records.iter().zip(&reference_templates) {
         // Template 0 is that of the device's reference.
-        let (mut row, template) = split_record(record, field_count);
+        let (mut row, template) = split_record(record, reference, field_count);
         let (encoded, known) = (encode_value(&template), [reference_template].into_iter().chain(&templates));
         row[0] = known.take_while(|other| encode_value(other) != encoded).count() as u64;
         templates.extend((row[0] > templates.len() as u64).then_some(template));
@@ -197,8 +214,9 @@ pub fn unpack_records(
     present.sort_unstable();
     let (references, reference_templates) = split_references(present.iter().copied(), reference, field_count);
     let rows = unpack_rows(references, &mut bytes).filter(|_| bytes.is_empty())?;
-    let records = present.into_iter().zip(rows).zip(&reference_templates).map(|((node, row), reference)| {
-        join_record(node, &row, [reference].into_iter().chain(&templates).nth(usize::try_from(row[0]).ok()?)?)
+    let records = present.into_iter().zip(rows).zip(&reference_templates).map(|((node, row), (reference, template))| {
+        let template = [template].into_iter().chain(&templates).nth(usize::try_from(row[0]).ok()?)?;
+        join_record(node, &row, template, reference)
     });
     records.collect()
 }
@@ -206,7 +224,7 @@ pub fn unpack_records(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Boot, RecordVersion};
+    use crate::wire::Ancestry;
 
     const NODE_COUNT: u32 = 62;
 
@@ -253,6 +271,18 @@ mod tests {
     }
 
     #[test]
+    fn a_restart_adds_little_more_than_its_boot() {
+        let restart = |record: Record| {
+            let boot = Boot(Digest::compute("later boot", &record.node).to_prefix());
+            let ancestry = Ancestry { confirmed_round: Round(1), boots: [record.record_version].into(), confirmed_count: 1 };
+            Record { record_version: RecordVersion { boot, sequence: 1 }, ancestry, is_input_current: false, ..record }
+        };
+        let records = Vec::from_iter(create_records(2).into_iter().map(restart));
+        let lengths = [&create_records(1)[..], &[]].map(|reference| measure_round_trip(records.clone(), reference));
+        assert!(lengths[0] < 10 * 62 && lengths[1] < 21 * 62, "{lengths:?}");
+    }
+
+    #[test]
     fn every_kind_of_record_keeps_its_bits() {
         let mut records = create_records(2);
         let get_reading =
@@ -266,7 +296,7 @@ mod tests {
         records[2].input.as_mut().unwrap().id = RecordVersion { boot: Boot([255; 6]), sequence: u32::MAX };
         (records[3].input, records[3].known_answer) = (None, Some(f32::NAN));
         (records[4].accused, records[4].polled_round, records[4].polled_s) = (5, Some(Round(9)), 77);
-        records[5].ancestry.boots = Vec::from([records[6].record_version, records[5].record_version]);
+        records[5].ancestry.boots = Vec::from([records[6].record_version, records[5].record_version, records[7].record_version]);
         records.truncate(40);
         measure_round_trip(records, &create_records(1)[20..]);
         measure_round_trip(Vec::new(), &[]);
