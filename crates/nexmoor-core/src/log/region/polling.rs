@@ -25,7 +25,13 @@ impl RegionLeader {
         let is_first_round = runtime.get_device_state().ancestry.confirmed_round == Round(0)
             && runtime.get_next_round() <= mesh.get_base_round().get_next();
         let time = *self.takeover_time.get_or_insert(if is_first_round { Instant::NEVER } else { now });
+        // The scheduled full poll asks for all records anyway.
+        let environment = &runtime.environment;
+        let is_poll_next = !runtime.get_latest_proposal().used_cycles.contains(environment.get_cycle_position().cycle)
+            && (environment.get_due_cycle().is_some() || !environment.has_spare_time())
+            && mesh.has_collecting_sites();
         if time != Instant::NEVER
+            && !is_poll_next
             && now < time + timing.get_round_timeout()
             && runtime.environment.poll_deadline(Timer::TakeoverAnnouncement, time + timing.get_timeout(0))
         {
