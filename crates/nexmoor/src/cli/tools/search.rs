@@ -2,11 +2,13 @@
 
 use std::num::NonZero;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 use std::{io, thread};
 
 use indicatif::{ProgressBar, ProgressStyle};
+use nexmoor_testbed::generate::write_scenario;
 use nexmoor_testbed::search::{Case, Failure, MeshSize, MetastabilityCase, check_seed};
 use serde::Serialize;
 
@@ -36,6 +38,9 @@ pub(super) struct Arguments {
     #[arg(long, value_name = "COUNT", default_value_t = 1000, requires = "metastable",
           value_parser = clap::value_parser!(u16).range(MetastabilityCase::MIN_NODE_COUNT as i64..))]
     max_nodes: u16,
+    /// With --metastable: write the scenario of each failed seed to a subdirectory, for `simulate --trace-rounds`
+    #[arg(long, value_name = "DIRECTORY", requires = "metastable")]
+    scenario_directory: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -66,7 +71,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let (start, Arguments { seeds, threads, minimize, large, sharded, metastable, max_nodes }) =
+    let (start, Arguments { seeds, threads, minimize, large, sharded, metastable, max_nodes, scenario_directory }) =
         (Instant::now(), arguments);
     let (size, size_option) = match (large, sharded) {
         (true, _) => (MeshSize::Large, " --large"),
@@ -79,7 +84,14 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     };
     // The result says whether the seed was checked for safety only.
     let run_seed = |seed| match metastable {
-        true => MetastabilityCase::generate(seed, max_nodes.into())?.check_recovery().map(|()| false),
+        true => {
+            let case = MetastabilityCase::generate(seed, max_nodes.into())?;
+            let result = case.check_recovery();
+            if let Some(directory) = scenario_directory.as_ref().filter(|_| result.is_err()) {
+                write_scenario(&case.disturbed, &directory.join(seed.to_string()), false)?;
+            }
+            result.map(|()| false)
+        }
         false => check_seed(seed, size).map(|recovery_s| recovery_s.is_none()),
     };
     let seed_count = seeds.end - seeds.start;
