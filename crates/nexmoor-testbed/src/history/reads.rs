@@ -18,7 +18,8 @@ type Inputs = Vec<(NodeId, Option<Vec<f64>>)>;
 /// Joins the events of all devices. An answer must follow the summaries and the proposal that it rests on.
 #[derive(Default)]
 pub struct ReadJoiner {
-    summaries: BTreeMap<(Round, Digest), Inputs>,
+    /// The inputs with each digest, and the latest round that has summarized or reused them.
+    summaries: BTreeMap<Digest, (Round, Inputs)>,
     /// The time of the earliest proposal, and its regions.
     proposals: BTreeMap<(Round, Digest), (f64, Vec<Digest>)>,
     joined_rounds: BTreeSet<Round>,
@@ -27,7 +28,8 @@ pub struct ReadJoiner {
 impl ReadJoiner {
     /// Notes an [`Event::InputsSummarized`](nexmoor_core::Event::InputsSummarized).
     pub fn insert_summary(&mut self, round: Round, digest: Digest, inputs: Inputs) {
-        self.summaries.insert((round, digest), inputs);
+        let (latest, _) = self.summaries.entry(digest).or_insert((round, inputs));
+        *latest = round.max(*latest);
     }
 
     /// Notes an [`Event::RoundProposed`](nexmoor_core::Event::RoundProposed) at `time_s`.
@@ -45,7 +47,7 @@ impl ReadJoiner {
     /// Returns whether the proposal with `inputs_digest` and all its summaries have been noted.
     pub fn has_reads(&self, round: Round, inputs_digest: Digest) -> bool {
         self.proposals.get(&(round, inputs_digest)).is_some_and(|(_, regions)| {
-            regions.iter().all(|digest| self.summaries.contains_key(&(round, *digest)))
+            regions.iter().all(|digest| self.summaries.contains_key(digest))
         })
     }
 
@@ -56,14 +58,16 @@ impl ReadJoiner {
         else {
             return Vec::new();
         };
-        let inputs =
-            regions.into_iter().filter_map(|digest| self.summaries.remove(&(round, digest))).flatten();
-        let reads = inputs
-            .map(|(node, input)| HistoryEvent::ReplicaRead(SealEvent { node, round, time_s, input }))
-            .collect();
-        let first_kept = (Round(round.0.saturating_sub(KEPT_ROUND_COUNT)), Digest::default());
-        (self.summaries, self.proposals) =
-            (self.summaries.split_off(&first_kept), self.proposals.split_off(&first_kept));
+        let mut reads = Vec::new();
+        for digest in regions {
+            let Some((latest, inputs)) = self.summaries.get_mut(&digest) else { continue };
+            *latest = round.max(*latest);
+            let build_read = |(node, input)| HistoryEvent::ReplicaRead(SealEvent { node, round, time_s, input });
+            reads.extend(inputs.iter().cloned().map(build_read));
+        }
+        let first_kept = Round(round.0.saturating_sub(KEPT_ROUND_COUNT));
+        self.summaries.retain(|_, (latest, _)| *latest >= first_kept);
+        self.proposals = self.proposals.split_off(&(first_kept, Digest::default()));
         reads
     }
 }

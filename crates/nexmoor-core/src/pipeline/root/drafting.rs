@@ -79,7 +79,13 @@ impl Drafter {
         let DraftContext { plan, summaries, stage_time, trigger, .. } = *draft_context;
         let (mesh, configuration, round) =
             (runtime.environment.mesh.clone(), runtime.get_configuration(), runtime.get_next_round());
-        let selected = summaries.select_best(runtime, plan.is_full_poll);
+        let mut selected = summaries.select_best(runtime, plan.is_full_poll);
+        // An unchanged region sends nothing. One new summary dates the round.
+        if !plan.is_full_poll && draft_context.may_keep_snapshot && selected.iter().any(Option::is_some) {
+            for (best, region) in selected.iter_mut().zip(mesh.get_regions()) {
+                *best = best.or_else(|| summaries.find_decided(runtime, *region));
+            }
+        }
         let describe = |(region, best): (&ZoneId, &Option<&HeldSummary>)| RegionStatus {
             is_disabled: draft_context.disabled_regions.contains(region),
             ..describe_region(runtime, summaries, plan, (*region, *best))
@@ -107,7 +113,9 @@ impl Drafter {
             awaits_late_regions: awaits_late_sources(&mesh, runtime.get_latest_proposal()),
         };
         for held in selected.iter().flatten() {
-            if !self.forwarded.contains(&held.prefix) {
+            // The signers of the previous round hold its summaries.
+            let is_held = held.summary.round != round && runtime.get_latest_proposal().configuration.is_none();
+            if !is_held && !self.forwarded.contains(&held.prefix) {
                 self.forwarded.push(held.prefix);
                 runtime.send_to_signers(signers, &held.to_item());
             }

@@ -53,6 +53,8 @@ impl HeldSummary {
 pub(crate) struct Summaries {
     /// Oldest first.
     held: Vec<HeldSummary>,
+    /// The summaries of earlier rounds for which [`is_reusable`] has held, at most one of each region.
+    decided: Vec<HeldSummary>,
     notices: Notices,
     limiter: RoundLimiter,
     /// The prefixes of the summaries on which this member has last endorsed a round unasked.
@@ -63,6 +65,16 @@ pub(crate) struct Summaries {
 /// without shards, a summary reaches the signers only through the proposer, whose request costs no further time.
 pub(super) fn is_eagerly_endorsed(mesh: &Mesh, proposal: &Proposal) -> bool {
     mesh.has_collecting_sites() && proposal.get_binding_cycle().is_some() && proposal.missing_since.is_empty()
+}
+
+/// Returns whether `summary` of an earlier round stands for a new one of the decided table, which would differ only in its round,
+/// its time and its guess. Under a `max_input_age` the time decides which inputs count.
+pub(crate) fn is_reusable(runtime: &Runtime, summary: &Summary, is_full_poll: bool) -> bool {
+    let (mesh, latest) = (&runtime.environment.mesh, runtime.get_latest_proposal());
+    summary.round <= latest.round
+        && mesh.get_policy().max_input_age.is_none()
+        && mesh.find_region_index(summary.region).is_some_and(|index| latest.tables[index] == summary.table)
+        && summary.answers_query(&SummaryQuery { round: summary.round, ..runtime.build_query(summary.region, is_full_poll) })
 }
 
 /// Returns when the batch of `held` is no longer expected.
@@ -85,7 +97,22 @@ impl Summaries {
         }
         let is_current =
             |held: &HeldNotice| held.is_fulfilled || environment.now < get_notice_expiry(environment, held);
-        self.notices.handle_decision(environment.now, &decided, is_current);
+        let reused = self.decided.iter().map(|held| &*held.summary).filter(|summary| tables.contains(&summary.table));
+        self.notices.handle_decision(environment.now, &Vec::from_iter(decided.into_iter().chain(reused)), is_current);
+        for held in core::mem::take(&mut self.decided).into_iter().chain(past) {
+            self.insert_decided(runtime, held);
+        }
+    }
+
+    /// Keeps `held` if the next round can reuse it, and its signers are still a site of its region.
+    fn insert_decided(&mut self, runtime: &Runtime, held: HeldSummary) {
+        let (mesh, configuration, region) = (&runtime.environment.mesh, runtime.get_configuration(), held.summary.region);
+        let signers = held.summary.to_certificate().signatures.list_signers();
+        let has_signed = |site| Threshold::for_region_value(mesh, site).is_met(mesh, &signers);
+        if is_reusable(runtime, &held.summary, false) && configuration.get_sites(mesh, region).0.iter().any(has_signed) {
+            self.decided.retain(|other| other.summary.region != region);
+            self.decided.push(held);
+        }
     }
 
     pub fn handle_notice(&mut self, runtime: &Runtime, leader: NodeId, notice: Notice) {
@@ -99,7 +126,7 @@ impl Summaries {
         self.notices.list_notices()
     }
 
-    /// Stores a summary for the next round.
+    /// Stores a summary for the next round, or one that it can reuse.
     pub fn handle_summary(
         &mut self,
         runtime: &Runtime,
@@ -117,6 +144,12 @@ impl Summaries {
         let Some(summary) = summary.filter(|summary| summary.membership.is_within(mesh)) else {
             return Verdict::Garbled;
         };
+        let is_shared = class == TrafficClass::SharedOperand;
+        let new = HeldSummary { prefix, summary, leader, arrival: environment.now, is_shared };
+        if new.summary.round != runtime.get_next_round() {
+            self.insert_decided(runtime, new);
+            return Verdict::Done;
+        }
         // A site member can have any number certified, and must not displace those that a proposal would use.
         let best = [false, true].map(|is_full_poll| {
             Some(self.find_best(runtime, region, &runtime.build_query(region, is_full_poll))?.prefix)
@@ -127,9 +160,8 @@ impl Summaries {
         if indexes.len() >= MAX_SUMMARIES_PER_REGION {
             self.held.remove(indexes[0]);
         }
-        self.notices.handle_summary(&summary);
-        let is_shared = class == TrafficClass::SharedOperand;
-        self.held.push(HeldSummary { prefix, summary, leader, arrival: environment.now, is_shared });
+        self.notices.handle_summary(&new.summary);
+        self.held.push(new);
         Verdict::Done
     }
 
@@ -138,7 +170,7 @@ impl Summaries {
     }
 
     fn find_summary(&self, prefix: [u8; 4]) -> Option<&HeldSummary> {
-        self.held.iter().find(|held| held.prefix == prefix)
+        self.held.iter().chain(&self.decided).find(|held| held.prefix == prefix)
     }
 
     pub fn find_item(&self, prefix: [u8; 4]) -> Option<Item> {
@@ -173,6 +205,17 @@ impl Summaries {
         regions
             .map(|region| self.find_best(runtime, *region, &runtime.build_query(*region, is_full_poll)))
             .collect()
+    }
+
+    /// Returns the decided summary of `region` if a round without a full poll can reuse it. That round may need phases, so the
+    /// region must be reachable.
+    pub(super) fn find_decided(&self, runtime: &Runtime, region: ZoneId) -> Option<&HeldSummary> {
+        self.decided.iter().find(|HeldSummary { summary, leader, .. }| {
+            summary.region == region
+                && is_reusable(runtime, summary, false)
+                && is_recent(runtime, summary.read_s, 3)
+                && runtime.transport.is_reachable(&runtime.environment, *leader)
+        })
     }
 
     /// Endorses the binding round without a request, as soon as the full poll of every region has arrived.
@@ -221,6 +264,7 @@ impl Summaries {
                 &*self
                     .held
                     .iter()
+                    .chain(&self.decided)
                     .find(|held| (Some(held.prefix), held.summary.region) == (*prefix, *region))?
                     .summary,
             )
@@ -249,7 +293,7 @@ impl Summaries {
             return Verdict::Done;
         }
         let proposal = build_proposal(runtime, &summaries, choice);
-        let has_records = summaries.iter().flatten().any(|summary| summary.record_count > 0);
+        let has_records = summaries.iter().flatten().any(|summary| summary.record_count > 0 && summary.round == runtime.get_next_round());
         let endorsement = proposal.map(|proposal| Endorsement { proposal: Arc::new(proposal) });
         let statement = endorsement.filter(|endorsement| {
             endorsement.get_digest(&mesh) == header.statement
