@@ -1,16 +1,18 @@
 //! A round has one result, a cycle has one binding round, and a device never returns to an earlier round.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
 
 use nexmoor_core::NodeId;
+use nexmoor_core::wire::Item;
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
-    MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_ring, get_answer, list_settled_answers,
+    MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_regions, create_ring, find_ordinary_device, get_answer, list_settled_answers,
     start_settled_mesh,
 };
-use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes, run_fresh_round};
+use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes, observe_items, run_fresh_round};
 
 fn assert_one_mean_per_round(simulation: &Simulation, honest_nodes: std::ops::Range<u32>) {
     let mut results = BTreeMap::new();
@@ -114,4 +116,25 @@ fn clocks_that_all_jump_ahead_and_back_leave_the_next_cycle_usable() {
     let mut simulation = start_settled_mesh(&scenario);
     simulation.run_until(PERIOD_S + WINDOW_S + SETTLE_S);
     assert_eq!(collect_binding_shares(&simulation, 1).len(), 10);
+}
+
+#[test]
+fn an_unchanged_region_sends_no_summary_and_its_inputs_count() {
+    let mut simulation = start_settled_mesh(&create_regions());
+    let (mesh, regions) = (simulation.get_mesh().clone(), Arc::new(Mutex::new(BTreeSet::new())));
+    let observed = regions.clone();
+    observe_items(&mut simulation, move |item| {
+        if let Item::Summary(summary, _) = item {
+            observed.lock().unwrap().insert(summary.content.region);
+        }
+    });
+    // The second round reuses a summary that is two rounds old, and the third that of the second.
+    for (region_index, value, total) in [(0, 3.0, 98.0), (0, 5.0, 100.0), (1, 2.0, 101.0)] {
+        let (device, start_s) = (find_ordinary_device(&mesh, region_index), simulation.get_time_s());
+        let fixed_time = get_answer(&simulation, device.0, MEAN).inputs_fixed_at;
+        acknowledge_input(&mut simulation, device, value);
+        assert_total(&mut simulation, 0..96, total);
+        assert!(get_answer(&simulation, device.0, MEAN).inputs_fixed_at > fixed_time, "input at {start_s} s");
+        assert_eq!(std::mem::take(&mut *regions.lock().unwrap()), [mesh.get_regions()[region_index]].into());
+    }
 }

@@ -101,9 +101,10 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
     assert!(simulation.is_mesh_settled());
     simulation.take_timer_expiries();
     let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
-    let node = simulation.get_mesh().get_nodes().find(|node| !proposers[..2].contains(node)).unwrap();
-    let restarts = [(); 9].map(|()| {
-        let start_s = simulation.get_time_s();
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !proposers[..2].contains(node)));
+    // Each device stays within its `rounds_per_device`.
+    let restarts: [_; 36] = std::array::from_fn(|index| {
+        let (node, start_s) = (nodes[index / 9], simulation.get_time_s());
         inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
         simulation.run_for(0.2);
         assert!(simulation.wait_until(200.0, |simulation| get_total(simulation, node).is_some()));
