@@ -113,11 +113,18 @@ fn mask_checksum(reading: &Reading, checksum: [u8; 4]) -> u32 {
 fn split_record(record: &Record, reference: &Record, field_count: usize) -> (Vec<u64>, Record) {
     let mut template = Record { node: NodeId(0), ..record.clone() };
     let RecordVersion { boot, sequence } = take(&mut template.record_version);
-    let (accused, confirmed_round) = (take(&mut template.accused), take(&mut template.ancestry.confirmed_round));
+    let (accused, confirmed_round) =
+        (take(&mut template.accused), take(&mut template.ancestry.confirmed_round));
     let mut row = Vec::from([0, encode_boot(boot), sequence.into(), accused.into(), confirmed_round.0]);
     let mut known = KnownBoots::new(boot, reference);
     for index in 0..ROW_BOOT_COUNT {
-        row.extend(template.ancestry.boots.get_mut(index).map_or([0; 2], |version| known.encode_version(take(version))));
+        row.extend(
+            template
+                .ancestry
+                .boots
+                .get_mut(index)
+                .map_or([0; 2], |version| known.encode_version(take(version))),
+        );
     }
     if let Some(Input { id, reading }) = &mut template.input {
         let checksum = take(&mut reading.checksum);
@@ -214,10 +221,12 @@ pub fn unpack_records(
     present.sort_unstable();
     let (references, reference_templates) = split_references(present.iter().copied(), reference, field_count);
     let rows = unpack_rows(references, &mut bytes).filter(|_| bytes.is_empty())?;
-    let records = present.into_iter().zip(rows).zip(&reference_templates).map(|((node, row), (reference, template))| {
-        let template = [template].into_iter().chain(&templates).nth(usize::try_from(row[0]).ok()?)?;
-        join_record(node, &row, template, reference)
-    });
+    let records = present.into_iter().zip(rows).zip(&reference_templates).map(
+        |((node, row), (reference, template))| {
+            let template = [template].into_iter().chain(&templates).nth(usize::try_from(row[0]).ok()?)?;
+            join_record(node, &row, template, reference)
+        },
+    );
     records.collect()
 }
 
@@ -274,11 +283,21 @@ mod tests {
     fn a_restart_adds_little_more_than_its_boot() {
         let restart = |record: Record| {
             let boot = Boot(Digest::compute("later boot", &record.node).to_prefix());
-            let ancestry = Ancestry { confirmed_round: Round(1), boots: [record.record_version].into(), confirmed_count: 1 };
-            Record { record_version: RecordVersion { boot, sequence: 1 }, ancestry, is_input_current: false, ..record }
+            let ancestry = Ancestry {
+                confirmed_round: Round(1),
+                boots: [record.record_version].into(),
+                confirmed_count: 1,
+            };
+            Record {
+                record_version: RecordVersion { boot, sequence: 1 },
+                ancestry,
+                is_input_current: false,
+                ..record
+            }
         };
         let records = Vec::from_iter(create_records(2).into_iter().map(restart));
-        let lengths = [&create_records(1)[..], &[]].map(|reference| measure_round_trip(records.clone(), reference));
+        let lengths =
+            [&create_records(1)[..], &[]].map(|reference| measure_round_trip(records.clone(), reference));
         assert!(lengths[0] < 10 * 62 && lengths[1] < 21 * 62, "{lengths:?}");
     }
 
@@ -296,7 +315,8 @@ mod tests {
         records[2].input.as_mut().unwrap().id = RecordVersion { boot: Boot([255; 6]), sequence: u32::MAX };
         (records[3].input, records[3].known_answer) = (None, Some(f32::NAN));
         (records[4].accused, records[4].polled_round, records[4].polled_s) = (5, Some(Round(9)), 77);
-        records[5].ancestry.boots = Vec::from([records[6].record_version, records[5].record_version, records[7].record_version]);
+        records[5].ancestry.boots =
+            Vec::from([records[6].record_version, records[5].record_version, records[7].record_version]);
         records.truncate(40);
         measure_round_trip(records, &create_records(1)[20..]);
         measure_round_trip(Vec::new(), &[]);

@@ -46,9 +46,9 @@ impl ReadJoiner {
 
     /// Returns whether the proposal with `inputs_digest` and all its summaries have been noted.
     pub fn has_reads(&self, round: Round, inputs_digest: Digest) -> bool {
-        self.proposals.get(&(round, inputs_digest)).is_some_and(|(_, regions)| {
-            regions.iter().all(|digest| self.summaries.contains_key(digest))
-        })
+        self.proposals
+            .get(&(round, inputs_digest))
+            .is_some_and(|(_, regions)| regions.iter().all(|digest| self.summaries.contains_key(digest)))
     }
 
     /// Returns the reads of the round of an answer with `inputs_digest`, once for each round.
@@ -62,7 +62,8 @@ impl ReadJoiner {
         for digest in regions {
             let Some((latest, inputs)) = self.summaries.get_mut(&digest) else { continue };
             *latest = round.max(*latest);
-            let build_read = |(node, input)| HistoryEvent::ReplicaRead(SealEvent { node, round, time_s, input });
+            let build_read =
+                |(node, input)| HistoryEvent::ReplicaRead(SealEvent { node, round, time_s, input });
             reads.extend(inputs.iter().cloned().map(build_read));
         }
         let first_kept = Round(round.0.saturating_sub(KEPT_ROUND_COUNT));

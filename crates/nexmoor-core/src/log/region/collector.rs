@@ -181,7 +181,8 @@ impl Collector {
     fn charge_record(&mut self, context: &Context<'_>, record: &Record, time: Instant) {
         let triggers = &mut self.attempt.triggers;
         if let Some(entry) = context.find_entry(record.node) {
-            triggers.add_request(time, self.budgets.charge_record(context, (entry, record), triggers.highest));
+            triggers
+                .add_request(time, self.budgets.charge_record(context, (entry, record), triggers.highest));
         }
     }
 
@@ -459,7 +460,8 @@ impl Collector {
         progress: Progress,
         actions: &mut Actions,
     ) -> Option<Instant> {
-        let (Request { trigger, is_recovery }, poll) = (self.attempt.triggers.pending?.request, self.get_full_poll());
+        let (Request { trigger, is_recovery }, poll) =
+            (self.attempt.triggers.pending?.request, self.get_full_poll());
         let timeout = poll.map(|poll| poll.end + context.environment.timing.get_round_timeout());
         let is_held_back = !is_recovery
             && trigger < RoundTrigger::FullPoll

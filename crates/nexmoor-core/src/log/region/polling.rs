@@ -27,9 +27,10 @@ impl RegionLeader {
         let time = *self.takeover_time.get_or_insert(if is_first_round { Instant::NEVER } else { now });
         // The scheduled full poll asks for all records anyway.
         let environment = &runtime.environment;
-        let is_poll_next = !runtime.get_latest_proposal().used_cycles.contains(environment.get_cycle_position().cycle)
-            && (environment.get_due_cycle().is_some() || !environment.has_spare_time())
-            && mesh.has_collecting_sites();
+        let is_poll_next =
+            !runtime.get_latest_proposal().used_cycles.contains(environment.get_cycle_position().cycle)
+                && (environment.get_due_cycle().is_some() || !environment.has_spare_time())
+                && mesh.has_collecting_sites();
         if time != Instant::NEVER
             && !is_poll_next
             && now < time + timing.get_round_timeout()

@@ -119,7 +119,8 @@ impl DeviceBudgets {
         };
         let has_input = has_new_input(entry, record) && !is_accused();
         let has_change = has_returned || has_input || entry.is_faulty || entry.accused & !record.accused != 0;
-        let select_background = |is_needed| if is_needed { RoundTrigger::Background } else { RoundTrigger::None };
+        let select_background =
+            |is_needed| if is_needed { RoundTrigger::Background } else { RoundTrigger::None };
         let request = match () {
             _ if record.proves_fault(mesh) => return Request::default(),
             _ if record.trigger == RoundTrigger::FullPoll => RoundTrigger::FullPoll.into(),
@@ -127,13 +128,16 @@ impl DeviceBudgets {
             _ => record.trigger.max(select_background(has_change)).into(),
         };
         let budget = self.1.entry(record.node).or_default();
-        let is_limited = budget.is_limited(environment, round, pending >= request.trigger.max(RoundTrigger::Urgent));
+        let is_limited =
+            budget.is_limited(environment, round, pending >= request.trigger.max(RoundTrigger::Urgent));
         budget.has_full_poll |= request.trigger == RoundTrigger::FullPoll;
         // The scheduled round is not one that the device has asked for.
         let is_free = request.trigger < RoundTrigger::Urgent
             || (request.is_recovery && !has_returned && !context.latest.used_cycles.contains(self.0));
         match () {
-            _ if is_limited => select_background(has_input || (has_returned && !record.is_input_current)).into(),
+            _ if is_limited => {
+                select_background(has_input || (has_returned && !record.is_input_current)).into()
+            }
             _ if is_free || budget.charge_round(environment, round) => request,
             _ => select_background(has_change).into(),
         }

@@ -93,7 +93,8 @@ impl Drafter {
         let notices = summaries.list_notices().filter(|held| !held.is_fulfilled);
         let recoveries = summaries.list_summaries().filter(|held| {
             let mut notices = summaries.list_notices().map(|held| held.notice);
-            notices.any(|notice| (notice.region, notice.trigger) == (held.summary.region, RoundTrigger::Urgent))
+            notices
+                .any(|notice| (notice.region, notice.trigger) == (held.summary.region, RoundTrigger::Urgent))
         });
         // Devices that return together have a common cause, which may have hit other regions for a little longer.
         let find_recovery_time = |held: &HeldSummary| {
@@ -114,7 +115,8 @@ impl Drafter {
         };
         for held in selected.iter().flatten() {
             // The signers of the previous round hold its summaries.
-            let is_held = held.summary.round != round && runtime.get_latest_proposal().configuration.is_none();
+            let is_held =
+                held.summary.round != round && runtime.get_latest_proposal().configuration.is_none();
             if !is_held && !self.forwarded.contains(&held.prefix) {
                 self.forwarded.push(held.prefix);
                 runtime.send_to_signers(signers, &held.to_item());

@@ -48,7 +48,9 @@ impl Notices {
         // An urgent round waits only for urgent batches, so the notice of a later input must not end that wait.
         let is_replaced = |held: &HeldNotice| {
             held.notice.time_ms <= notice.time_ms
-                && (held.is_fulfilled || notice.trigger == RoundTrigger::None || notice.trigger >= held.notice.trigger)
+                && (held.is_fulfilled
+                    || notice.trigger == RoundTrigger::None
+                    || notice.trigger >= held.notice.trigger)
         };
         if self.0.get(&key).is_none_or(is_replaced) {
             let is_fulfilled = notice.trigger == RoundTrigger::None

@@ -173,7 +173,11 @@ impl Scheduler {
         let pause = (deadline / 5).max(timing.get_round_time() / 2);
         let is_limited =
             timing.get_round_time() * 3 < deadline && environment.budget_refill_time < MAX_DUTY_REFILL_TIME;
-        let gap = (pause * (1 << self.overdraft_count.min(8))).min(if is_limited { deadline / 2 } else { Duration::MAX });
+        let gap = (pause * (1 << self.overdraft_count.min(8))).min(if is_limited {
+            deadline / 2
+        } else {
+            Duration::MAX
+        });
         let quiet_end = (earliest + gap).max(demand.latest_time + pause);
         let is_in_window = environment.get_cycle_position().is_in_window;
         let has_time = (is_in_window && demand.is_urgent && environment.has_spare_time())
@@ -268,11 +272,8 @@ mod tests {
                 state.1.airtime = Duration::from_secs(airtime_s);
                 state.0.charge_airtime(&state.1, true);
             }
-            let demand = Demand {
-                is_urgent,
-                latest_time: Instant((100 - age_s) * 1_000_000),
-                ..Demand::default()
-            };
+            let demand =
+                Demand { is_urgent, latest_time: Instant((100 - age_s) * 1_000_000), ..Demand::default() };
             poll_plan_at(&mut state, 100, Some(0), Some(demand)).is_some()
         };
         assert_eq!(

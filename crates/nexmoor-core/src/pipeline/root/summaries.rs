@@ -74,7 +74,10 @@ pub(crate) fn is_reusable(runtime: &Runtime, summary: &Summary, is_full_poll: bo
     summary.round <= latest.round
         && mesh.get_policy().max_input_age.is_none()
         && mesh.find_region_index(summary.region).is_some_and(|index| latest.tables[index] == summary.table)
-        && summary.answers_query(&SummaryQuery { round: summary.round, ..runtime.build_query(summary.region, is_full_poll) })
+        && summary.answers_query(&SummaryQuery {
+            round: summary.round,
+            ..runtime.build_query(summary.region, is_full_poll)
+        })
 }
 
 /// Returns when the batch of `held` is no longer expected.
@@ -97,8 +100,13 @@ impl Summaries {
         }
         let is_current =
             |held: &HeldNotice| held.is_fulfilled || environment.now < get_notice_expiry(environment, held);
-        let reused = self.decided.iter().map(|held| &*held.summary).filter(|summary| tables.contains(&summary.table));
-        self.notices.handle_decision(environment.now, &Vec::from_iter(decided.into_iter().chain(reused)), is_current);
+        let reused =
+            self.decided.iter().map(|held| &*held.summary).filter(|summary| tables.contains(&summary.table));
+        self.notices.handle_decision(
+            environment.now,
+            &Vec::from_iter(decided.into_iter().chain(reused)),
+            is_current,
+        );
         for held in core::mem::take(&mut self.decided).into_iter().chain(past) {
             self.insert_decided(runtime, held);
         }
@@ -106,10 +114,13 @@ impl Summaries {
 
     /// Keeps `held` if the next round can reuse it, and its signers are still a site of its region.
     fn insert_decided(&mut self, runtime: &Runtime, held: HeldSummary) {
-        let (mesh, configuration, region) = (&runtime.environment.mesh, runtime.get_configuration(), held.summary.region);
+        let (mesh, configuration, region) =
+            (&runtime.environment.mesh, runtime.get_configuration(), held.summary.region);
         let signers = held.summary.to_certificate().signatures.list_signers();
         let has_signed = |site| Threshold::for_region_value(mesh, site).is_met(mesh, &signers);
-        if is_reusable(runtime, &held.summary, false) && configuration.get_sites(mesh, region).0.iter().any(has_signed) {
+        if is_reusable(runtime, &held.summary, false)
+            && configuration.get_sites(mesh, region).0.iter().any(has_signed)
+        {
             self.decided.retain(|other| other.summary.region != region);
             self.decided.push(held);
         }
@@ -293,7 +304,10 @@ impl Summaries {
             return Verdict::Done;
         }
         let proposal = build_proposal(runtime, &summaries, choice);
-        let has_records = summaries.iter().flatten().any(|summary| summary.record_count > 0 && summary.round == runtime.get_next_round());
+        let has_records = summaries
+            .iter()
+            .flatten()
+            .any(|summary| summary.record_count > 0 && summary.round == runtime.get_next_round());
         let endorsement = proposal.map(|proposal| Endorsement { proposal: Arc::new(proposal) });
         let statement = endorsement.filter(|endorsement| {
             endorsement.get_digest(&mesh) == header.statement

@@ -9,8 +9,8 @@ use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
-    MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_regions, create_ring, find_ordinary_device, get_answer, list_settled_answers,
-    start_settled_mesh,
+    MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_regions, create_ring, find_ordinary_device,
+    get_answer, list_settled_answers, start_settled_mesh,
 };
 use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes, observe_items, run_fresh_round};
 

@@ -84,11 +84,7 @@ fn a_notice_alone_starts_no_round() {
     let injector = Injector::install_filter(&mut simulation, members[4]);
     let round = get_next_round(&simulation, members[0]);
     for region in [simulation.get_mesh().get_regions()[0], ZoneId(u32::MAX)] {
-        for trigger in [
-            RoundTrigger::Background,
-            RoundTrigger::Urgent,
-            RoundTrigger::FullPoll,
-        ] {
+        for trigger in [RoundTrigger::Background, RoundTrigger::Urgent, RoundTrigger::FullPoll] {
             send_notice(
                 &mut simulation,
                 &injector,

@@ -94,6 +94,8 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
     let policy = &mut scenario.deployment.workflow.policy;
     // As in a large mesh, three rounds do not fit into the deadline.
     (policy.region_size, policy.period, policy.deadline) = (0, policy.period * 60, policy.deadline / 3);
+    // The airtime budget runs out before that of the device.
+    policy.rounds_per_device = 24;
     let options = SimulationOptions { traces_timers: true, ..SimulationOptions::new(1) };
     let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(1)).unwrap();
     let mut simulation = Simulation::with_channel(&scenario, plan, options, None).unwrap();
@@ -101,10 +103,9 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
     assert!(simulation.is_mesh_settled());
     simulation.take_timer_expiries();
     let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
-    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !proposers[..2].contains(node)));
-    // Each device stays within its `rounds_per_device`.
-    let restarts: [_; 36] = std::array::from_fn(|index| {
-        let (node, start_s) = (nodes[index / 9], simulation.get_time_s());
+    let node = simulation.get_mesh().get_nodes().find(|node| !proposers[..2].contains(node)).unwrap();
+    let restarts = [(); 24].map(|()| {
+        let start_s = simulation.get_time_s();
         inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
         simulation.run_for(0.2);
         assert!(simulation.wait_until(200.0, |simulation| get_total(simulation, node).is_some()));

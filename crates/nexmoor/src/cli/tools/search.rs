@@ -71,8 +71,10 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let (start, Arguments { seeds, threads, minimize, large, sharded, metastable, max_nodes, scenario_directory }) =
-        (Instant::now(), arguments);
+    let (
+        start,
+        Arguments { seeds, threads, minimize, large, sharded, metastable, max_nodes, scenario_directory },
+    ) = (Instant::now(), arguments);
     let (size, size_option) = match (large, sharded) {
         (true, _) => (MeshSize::Large, " --large"),
         (false, true) => (MeshSize::Sharded, " --sharded"),
