@@ -43,6 +43,15 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             "Check them in `nexmoor status`, and run `nexmoor update-manifest PLAN --keep-values`. Or set them with \
              `nexmoor set-parameter` and `nexmoor suspend --replace`, and pass --reset-values for the rest.",
         ),
+        Reason::StatePending => (
+            "The stage reads the state after the last binding round, which some region has not stored yet.",
+            "Wait for the next round. If this lasts, restore the devices that are absent.",
+        ),
+        Reason::StateLost => (
+            "The state that this stage reads is lost, as after a new epoch, the loss of a region, or a failure of the stage.",
+            "Write the current state into the initial values of the stage that the detail names, raise its state_version, \
+             and run `nexmoor plan` and `nexmoor update-manifest`.",
+        ),
         Reason::Infeasible => (
             "The problem has no solution, as when the devices' minimums add up to more than the quota.",
             "Correct the minimums of the devices that the detail names, or raise the quota or cap.",

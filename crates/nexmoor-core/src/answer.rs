@@ -62,6 +62,10 @@ pub enum Reason {
     UnknownValues,
     /// This device's stored input and the one in the log cannot be ordered, or the latter cannot be trusted.
     InputConflict,
+    /// The state that the stage reads does not include the latest binding round yet.
+    StatePending,
+    /// The state that the stage reads is lost, until the operator sets it.
+    StateLost,
 }
 
 /// One stage's answer at one device. Its encoding is part of the archive's format, which stores the skipped fields once

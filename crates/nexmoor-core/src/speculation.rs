@@ -46,10 +46,8 @@ pub(crate) fn compute_forecast<'a>(
 ) -> InputForecast {
     let mesh = &*environment.mesh;
     let samples = Vec::from_iter(inputs.into_iter().map(|(node, previous, current)| {
-        let [previous, current] = [previous, current].map(|input| Member {
-            node,
-            input: input.filter(|values| validate_input(mesh, node, values).is_ok()),
-            upstream: Vec::new(),
+        let [previous, current] = [previous, current].map(|input| {
+            Member::new(node, input.filter(|values| validate_input(mesh, node, values).is_ok()))
         });
         InputSample { previous, current }
     }));

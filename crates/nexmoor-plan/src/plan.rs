@@ -1,12 +1,13 @@
 //! Turns a deployment into a signed manifest whose every stage is known to build.
 
+mod state;
 mod summary_size;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use nexmoor_core::crypto::{DeviceKeys, SigningKey};
-use nexmoor_core::manifest::{Device, Lineage, MAX_CHUNK_BYTES, SignedManifest, Zone};
+use nexmoor_core::manifest::{Device, Lineage, MAX_CHUNK_BYTES, SignedManifest, StageSpec, Zone};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError, StageCost};
 use nexmoor_core::wire::{Certificate, Signatures, Statement, VoteKey};
 use nexmoor_core::{Manifest, Mesh, NodeId};
@@ -109,8 +110,22 @@ pub fn build_plan(
     if deployment.aggregates_signatures.unwrap_or(benefits_from_aggregation(&manifest)) {
         issue_aggregation_keys(&mut manifest, key_source.get_previous_manifest(), &keys.device_seed);
     }
-    let mesh = Arc::new(index_manifest(manifest)?);
-    let stages = registry.build_stages(&mesh).map_err(locate)?;
+    let mut mesh = index_manifest(manifest)?;
+    let mut stages = registry.build_stages(&mesh).map_err(locate)?;
+    let histories =
+        state::list_histories(&mesh, &stages, key_source.get_previous_manifest()).map_err(locate)?;
+    if !histories.is_empty() {
+        let mut manifest = mesh.into_manifest();
+        for (index, history) in histories {
+            stage_notes[index].push(state::describe_history(history, manifest.version));
+            manifest.workflow.stages[index]
+                .settings
+                .insert(StageSpec::STATE_HISTORY_KEY.into(), history.into());
+        }
+        mesh = index_manifest(manifest)?;
+        stages = registry.build_stages(&mesh).map_err(locate)?;
+    }
+    let mesh = Arc::new(mesh);
     summary_size::check_summary_size(&mesh, &stages)?;
     Ok(Plan {
         stages,

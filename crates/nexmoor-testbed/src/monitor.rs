@@ -12,7 +12,7 @@ use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::metering::{Work, record_work};
 use nexmoor_core::stage::{
     Algorithm, Context, Estimate, Forecast, Iteration, IterationStart, Member, Payload, Query, Reduction,
-    Sample, Speculation, StageError, Step, Survey, Update,
+    Sample, Speculation, StageError, Stateful, Step, Survey, Update,
 };
 use nexmoor_core::{Mesh, NodeId, Reason, Round, Version, ZoneId};
 
@@ -119,6 +119,14 @@ impl Algorithm for MonitoredAlgorithm {
 
     fn get_speculation(&self) -> Option<&dyn Speculation> {
         self.inner.get_speculation()
+    }
+
+    fn get_state(&self) -> Option<&dyn Stateful> {
+        self.inner.get_state()
+    }
+
+    fn get_previous_range(&self, stage_index: usize) -> [f64; 2] {
+        self.inner.get_previous_range(stage_index)
     }
 
     fn has_common_value(&self) -> bool {

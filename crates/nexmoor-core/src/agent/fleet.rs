@@ -231,7 +231,10 @@ impl Agent {
 
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
-        self.distribution.is_activation_due(now, &self.slots.links)
+        let runtime = &self.protocol.runtime;
+        let is_saving = runtime.get_latest_proposal().find_unsaved_round(None).is_some()
+            && runtime.get_configuration().has_member(self.get_node());
+        self.distribution.is_activation_due(now, &self.slots.links, is_saving)
     }
 
     /// Returns whether no write, receipt or event is outstanding, so that an activation loses none.

@@ -20,7 +20,7 @@ fn is_statistic(mesh: &Mesh, spec: &StageSpec, key: &str) -> bool {
 /// Returns the largest share that the allocation stage `spec` can give `node` for `input`. It is `None` if the stage's
 /// `maximum`, or without one its `demand`, is unset or comes from an upstream stage that may depend on `input`.
 pub(crate) fn compute_share_limit(mesh: &Mesh, spec: &StageSpec, node: NodeId, input: &[f64]) -> Option<f64> {
-    let member = Member { node, input: Some(input), upstream: Default::default() };
+    let member = Member::new(node, Some(input));
     let read_setting =
         |key| Some(Settings::new(mesh, spec).get_scalar_operand(key).ok()??.read_scalar(&member).ok()?.value);
     // The round has already limited the share by its own statistics.

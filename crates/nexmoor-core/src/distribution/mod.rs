@@ -380,7 +380,7 @@ impl Distribution {
             self.start_update(now, header, None);
         }
         let min_delay = self.timing.get_phase_timeout() * DELAY_SWEEP_COUNT;
-        let delay = min_delay + self.compute_transfer_time(&manifest);
+        let delay = min_delay + self.compute_transfer_time(&manifest) + self.get_hold_time();
         if let Some(update) = &mut self.update {
             if matches!(update.phase, Phase::Downloading(_)) {
                 update.record_progress(now, min_delay);
@@ -390,6 +390,17 @@ impl Distribution {
         Ok(())
     }
 
+    /// Returns the time before a switch in which the last binding round finishes, and the tables take its state.
+    fn get_hold_time(&self) -> Duration {
+        self.timing.get_round_timeout() * 2 * self.mesh.get_manifest().workflow.has_state().into()
+    }
+
+    /// Returns whether a further binding round could leave the stages' state unsaved at the switch.
+    pub fn is_binding_held(&self, now: Instant) -> bool {
+        let time = self.get_status().and_then(|status| status.activation_time);
+        time.is_some_and(|time| time <= now + self.get_hold_time() && !self.get_hold_time().is_zero())
+    }
+
     pub fn poll_manifest(&mut self) -> Option<Arc<SignedManifest>> {
         let Phase::Complete { manifest, is_taken } = &mut self.update.as_mut()?.phase else { return None };
         (!core::mem::replace(is_taken, true)).then(|| manifest.clone())
@@ -397,7 +408,8 @@ impl Distribution {
 
     /// Returns whether the delay has passed, or the mesh has visibly switched: two neighbors, of which at most one
     /// is corrupt, or all responsive ones run the new manifest. The unverified link counts only if no other responds.
-    pub fn is_activation_due(&self, now: Instant, links: &Links) -> bool {
+    /// A member whose log `is_saving` the stages' state waits a little longer.
+    pub fn is_activation_due(&self, now: Instant, links: &Links, is_saving: bool) -> bool {
         let Some(UpdateStatus { version, activation_time: Some(time), .. }) = self.get_status() else {
             return false;
         };
@@ -407,7 +419,8 @@ impl Distribution {
         }
         let switched_count =
             responsive.iter().filter(|peer| self.peers[**peer].running_version == version).count();
-        time <= now || switched_count >= responsive.len().clamp(1, 2)
+        time + self.get_hold_time() * is_saving.into() <= now
+            || switched_count >= responsive.len().clamp(1, 2)
     }
 
     /// Sends the requests and reports that are due, and sets the next timeout.
@@ -454,7 +467,8 @@ impl Distribution {
         }
         let report_time = self.peers.iter().any(is_behind).then_some(self.next_report);
         let activation_time = self.get_status().and_then(|status| status.activation_time);
-        let timeouts = [request_timeout, report_time, activation_time.filter(|time| *time > now)];
+        let switch_times = activation_time.into_iter().flat_map(|time| [time, time + self.get_hold_time()]);
+        let timeouts = [request_timeout, report_time, switch_times.into_iter().find(|time| *time > now)];
         self.next_timeout = timeouts.into_iter().flatten().min().unwrap_or(Instant::NEVER);
     }
 }

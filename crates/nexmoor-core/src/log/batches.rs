@@ -12,6 +12,7 @@ use super::time_checks::{build_batch_clock, is_batch_signable};
 use crate::clock::{poll_time_check, refuse_time};
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::feedback::NextState;
 use crate::log::{find_expired_cycle, rank_batch};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::{BatchClock, Table};
@@ -169,9 +170,21 @@ impl Batches {
             (merged.iter().filter_map(find_table), build_batch_clock(runtime, header.closed_ms / 1000));
         let table =
             unite_tables(&mesh, (*round, clock), base, others.map(|table| &**table), records.into_iter());
-        let table = table.revert_presence(&mesh, *region, base, unheard);
-        let statement =
-            Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh);
+        let mut table = table.revert_presence(&mesh, *region, base, unheard);
+        let hash_batch = |table: &Table| {
+            Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh)
+        };
+        // The leader adds the next state if it has computed that.
+        if hash_batch(&table) != request.statement
+            && runtime.get_latest_proposal().find_unsaved_round(Some(*region)).is_some()
+        {
+            table = match (runtime.find_next_state(*region), runtime.next_states.get(region)) {
+                (Some(state), _) => table.add_state(state),
+                (_, Some(NextState::Lacking(dependencies))) => return Verdict::Lacking(dependencies.clone()),
+                _ => return Verdict::Deferred,
+            };
+        }
+        let statement = hash_batch(&table);
         if (statement, header.leader) != (request.statement, request.author) {
             return Verdict::Done;
         }

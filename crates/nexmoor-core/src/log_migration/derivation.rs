@@ -7,6 +7,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
+use crate::feedback::StateSources;
 use crate::table::{Entry, EntryInput, Table};
 use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan, RecordVersion};
 use crate::{Mesh, NodeId, Round};
@@ -108,6 +109,23 @@ fn select_recovered(copies: Vec<Vec<Entry>>, witness_count: u8) -> Entry {
         (entry.is_input_refused, entry.is_faulty) = (true, false);
     }
     Entry { is_unknown: true, ..entry }
+}
+
+/// Returns the states that `plan` names. Its tables must be in `tables`.
+pub(super) fn list_state_sources<'a>(
+    plan: &DerivationPlan,
+    tables: &'a BTreeMap<Digest, Arc<CarriedTable>>,
+) -> StateSources<'a> {
+    let find_state =
+        |copies: &Copies| Some(&**tables.get(copies.tables.first()?.first()?)?.table.get_states().last()?);
+    let moved = Vec::from_iter(plan.copies.iter().filter(|copies| copies.devices.is_empty()));
+    if plan.copies.iter().any(|copies| copies.agreement.is_none()) {
+        StateSources::Lost
+    } else if moved.is_empty() {
+        StateSources::SameRegion(plan.copies.first().and_then(find_state))
+    } else {
+        StateSources::AllRegions(moved.into_iter().filter_map(find_state).collect())
+    }
 }
 
 /// Returns the table of `plan`, or `None` if one of its tables is not in `tables`. The plan's region must be valid.

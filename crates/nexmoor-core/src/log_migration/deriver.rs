@@ -7,9 +7,10 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::derivation::{derive_table, is_plan_bounded};
+use super::derivation::{derive_table, is_plan_bounded, list_state_sources};
 use super::publish_request;
 use crate::crypto::Digest;
+use crate::feedback::derive_state;
 use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Audience;
@@ -137,7 +138,12 @@ impl Job {
                 (LogMigrationRequest::FetchTable(*id), holders.filter(|holder| *holder != node).collect());
             publish_request(runtime, Topic::Fetch(*id), *id, Audience::Any, request, holders);
         }
-        let Some(table) = derive_table(&mesh, plan, tables) else { return };
+        let Some(mut table) = derive_table(&mesh, plan, tables) else { return };
+        if let Some(state) =
+            derive_state(&runtime.environment, plan.region, &list_state_sources(plan, tables))
+        {
+            table = table.add_state(&Arc::new(state));
+        }
         let derivation = Derivation { plan: plan.compute_digest(), table: table.get_digest() };
         let stored = &mut runtime.store.modify_state().member.tables;
         let is_stored =

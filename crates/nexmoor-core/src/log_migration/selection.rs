@@ -333,6 +333,35 @@ impl<'a> ReportSet<'a> {
         self.reports.iter().filter(holds_table).map(|report| report.node)
     }
 
+    /// Returns the copies without devices, from which the stages' state follows. There are none if the region's elements
+    /// are those of one earlier region, and one without an agreement if the state is lost.
+    fn find_state_copies(
+        &self,
+        region: ZoneId,
+        checkpoint: Option<&Checkpoint>,
+        is_recovery: bool,
+    ) -> Option<Vec<Copies>> {
+        let (manifest, round) =
+            (self.mesh.get_manifest(), checkpoint.map(|checkpoint| checkpoint.round).unwrap_or_default());
+        let histories = manifest.workflow.list_state_histories().map(|(_, history)| history);
+        let continued = histories.filter(|history| history.first_manifest < manifest.version);
+        let Some(layout_manifest) = continued.map(|history| history.layout_manifest).max() else {
+            return Some(Vec::new());
+        };
+        let sources = checkpoint.iter().flat_map(|checkpoint| &checkpoint.sources).map(|(_, source)| source);
+        let is_lost = is_recovery
+            || manifest.is_epoch_pending(round)
+            || sources.clone().any(|source| !matches!(source, Source::Table { .. }));
+        if is_lost {
+            return Some(Vec::from([self.find_copies(region, NodeSet::default(), &Source::Unknown)?]));
+        }
+        let has_moved = get_log_version(round) < layout_manifest.into();
+        sources
+            .filter(|_| has_moved)
+            .map(|source| self.find_copies(region, NodeSet::default(), source))
+            .collect()
+    }
+
     /// Returns the plan of `region`, or `None` if further reports are needed. If there are `recovery_sources`, their
     /// tables add to the checkpoint, and every entry is unknown.
     fn plan_derivation(
@@ -359,6 +388,7 @@ impl<'a> ReportSet<'a> {
                 site_members.insert(*id, members);
             }
         }
+        copies.extend(self.find_state_copies(region, checkpoint, recovery_sources.is_some())?);
         let ids =
             collect_unique_ids(copies.iter().flat_map(|copies| copies.tables.iter().flatten().copied()));
         let locate_table = |id: Digest| {

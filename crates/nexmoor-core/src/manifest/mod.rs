@@ -6,6 +6,7 @@ mod configuration;
 mod configuration_change;
 mod delegation;
 mod extent;
+mod feedback;
 mod format_v1;
 mod format_v3;
 mod format_v4;
@@ -35,6 +36,7 @@ pub use self::configuration::{Committee, Configuration, Sites};
 pub use self::configuration_change::ConfigurationChange;
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;
+pub use self::feedback::StateHistory;
 
 pub use self::key_history::{DescentError, KeyHistory};
 pub(crate) use self::lineage::get_log_version;

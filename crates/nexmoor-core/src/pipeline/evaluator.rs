@@ -6,11 +6,15 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use crate::environment::Environment;
+use crate::feedback::RegionState;
 use crate::ids::collect_unique_ids;
 use crate::manifest::Workflow;
-use crate::stage::{Conclusion, Context, Estimate, Member, Payload, Settled, StageError, sanitize_result};
+use crate::stage::{
+    Conclusion, Context, Estimate, Member, Payload, Settled, StageError, StateFacts, StoredValues,
+    sanitize_result,
+};
 use crate::time::Duration;
-use crate::wire::{Phase, RoundHeader, StageState};
+use crate::wire::{Phase, RoundHeader, StageState, Surveys};
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
 /// Returns whether a stage's results may be labeled settled and read downstream.
@@ -29,6 +33,12 @@ pub(crate) struct Evaluator {
     pub conclusions: Vec<Option<Conclusion>>,
     /// By stage index and cell, for the finished stages that have details.
     pub cell_results: BTreeMap<(usize, ZoneId), Result<Payload, StageError>>,
+    /// The finished pre-aggregations. Only committee members hold them.
+    pub surveys: Surveys,
+    /// The state that the round reads, in the regions whose tables are held.
+    pub region_states: BTreeMap<ZoneId, Arc<RegionState>>,
+    /// The stored values of those regions' devices, or at a device those of its outcome.
+    pub stored_values: BTreeMap<NodeId, StoredValues>,
 }
 
 impl Evaluator {
@@ -40,6 +50,9 @@ impl Evaluator {
             inactive: collect_unique_ids(inactive),
             stages: Vec::new(),
             cell_results: BTreeMap::new(),
+            surveys: Vec::new(),
+            region_states: BTreeMap::new(),
+            stored_values: BTreeMap::new(),
             header,
         }
     }
@@ -48,7 +61,23 @@ impl Evaluator {
         let contributor_count = self.header.membership.contributor_count;
         let fixed_time = Duration::from_secs(self.header.inputs_fixed_s);
         let cycle = self.header.binding_cycle.or_else(|| Some(mesh.get_policy().locate_cycle(fixed_time).0));
-        Context { mesh, parameters: &self.parameters, contributor_count, inactive: &self.inactive, cycle }
+        let state = StateFacts { statuses: &self.header.state.statuses, surveys: &self.surveys };
+        Context {
+            mesh,
+            parameters: &self.parameters,
+            contributor_count,
+            inactive: &self.inactive,
+            cycle,
+            state,
+        }
+    }
+
+    /// Returns a device as a pre-aggregation sees it.
+    pub fn build_bare_member<'a>(&self, node: NodeId, input: Option<&'a [f64]>) -> Member<'a> {
+        Member {
+            stored: self.stored_values.get(&node).cloned().unwrap_or_default(),
+            ..Member::new(node, input)
+        }
     }
 
     /// Returns each running phase with the index of its stage.
@@ -92,7 +121,7 @@ impl Evaluator {
         }
         let build_member = |index: usize, values: &BTreeMap<usize, Result<Settled, StageError>>| {
             let upstream = stages[index].get_upstream_indexes().map(|upstream| values[&upstream].clone());
-            Ok(Member { upstream: upstream.collect::<Result<_, _>>()?, ..*member })
+            Ok(Member { upstream: upstream.collect::<Result<_, _>>()?, ..member.clone() })
         };
         let mut values = BTreeMap::new();
         for index in (0..stage_index).filter(|index| is_needed[*index]) {
@@ -123,7 +152,7 @@ impl Evaluator {
         input: Option<&'a [f64]>,
     ) -> Result<Member<'a>, StageError> {
         let tolerates_errors = input.is_none() && !environment.mesh.get_policy().has_legacy_numerics();
-        let member = Member { node, input, upstream: Vec::new() };
+        let member = self.build_bare_member(node, input);
         self.add_upstream_values(environment, stage_index, &member, tolerates_errors)
     }
 
@@ -135,7 +164,7 @@ impl Evaluator {
         node: NodeId,
         input: Option<&[f64]>,
     ) -> Result<Estimate, StageError> {
-        let member = Member { node, input, upstream: Vec::new() };
+        let member = self.build_bare_member(node, input);
         self.evaluate_member(environment, stage_index, || {
             self.add_upstream_values(environment, stage_index, &member, false)
         })

@@ -47,9 +47,9 @@ pub(super) fn finish_regions(
     {
         return (surveys, RoundSpeculation::default());
     }
+    evaluator.surveys.clone_from(&surveys);
     for (index, stage) in environment.stages.iter().enumerate() {
-        let step =
-            stage.has_common_value().then(|| compute_first_step(environment, &evaluator, &surveys, index));
+        let step = stage.has_common_value().then(|| compute_first_step(environment, &evaluator, index));
         let state = step.flatten().map(|step| convert_step(step, 0, Digest::default()));
         evaluator.stages.push(state.unwrap_or(StageState::Waiting));
     }
@@ -85,7 +85,11 @@ impl Evaluator {
             let terms = SpeculatedTerms {
                 regions: regions.iter().map(|region| region.get_stage(index)).collect(),
                 survey: surveys.and_then(|surveys| surveys.get(index)?.as_ref()?.as_ref().ok()),
-                common: self.build_member(environment, index, NodeId(0), None).ok()?,
+                // Only some members of the root hold that device's stored values.
+                common: Member {
+                    stored: Default::default(),
+                    ..self.build_member(environment, index, NodeId(0), None).ok()?
+                },
                 upstream: source
                     .map(|(_, resolution)| resolution)
                     .or(Some(&constant).filter(|_| is_source_done)),
@@ -129,7 +133,7 @@ impl Evaluator {
         region: ZoneId,
         get_input: impl Fn(NodeId) -> Option<&'a [f64]>,
     ) -> Result<Payload, StageError> {
-        let members = list_bare_members(environment, region, get_input);
+        let members = self.list_bare_members(environment, region, get_input);
         let stage_index = guess.stages.iter().position(Option::is_some).unwrap_or(0);
         let expand_member = |member: &Member<'_>| match member.input {
             Some(_) => {
@@ -172,7 +176,6 @@ impl Evaluator {
     pub(super) fn resolve_step(
         &mut self,
         environment: &Environment,
-        surveys: &Surveys,
         stage_index: usize,
         step: Result<Step, StageError>,
     ) -> Result<Step, StageError> {
@@ -186,7 +189,7 @@ impl Evaluator {
                 *conclusion = conclusions.get(index).cloned().flatten();
             }
         }
-        compute_first_step(environment, self, surveys, stage_index).unwrap_or(step)
+        compute_first_step(environment, self, stage_index).unwrap_or(step)
     }
 
     /// Stores the cell results of `region` if the stage is done by a hit, and returns whether it is.
@@ -217,14 +220,15 @@ impl Evaluator {
         }
         true
     }
-}
 
-/// Returns the devices of `region` as a pre-aggregation sees them.
-pub(super) fn list_bare_members<'a>(
-    environment: &Environment,
-    region: ZoneId,
-    get_input: impl Fn(NodeId) -> Option<&'a [f64]>,
-) -> Vec<Member<'a>> {
-    let nodes = environment.mesh.get_zone_nodes(region).iter();
-    nodes.map(|node| Member { node: *node, input: get_input(*node), upstream: Vec::new() }).collect()
+    /// Returns the devices of `region` as a pre-aggregation sees them.
+    pub(super) fn list_bare_members<'a>(
+        &self,
+        environment: &Environment,
+        region: ZoneId,
+        get_input: impl Fn(NodeId) -> Option<&'a [f64]>,
+    ) -> Vec<Member<'a>> {
+        let nodes = environment.mesh.get_zone_nodes(region).iter();
+        nodes.map(|node| self.build_bare_member(*node, get_input(*node))).collect()
+    }
 }

@@ -40,6 +40,7 @@ impl SiteMember {
         let current = computations.list_mut().filter(|computation| {
             computation.proposal.round > latest.round
                 || computation.snapshot.header.binding_cycle == Some(cycle)
+                || latest.find_unsaved_round(Some(self.region)) == Some(computation.snapshot.header.round)
         });
         let proposals = current.map(|computation| &computation.proposal).chain([&latest]);
         self.tables.update_needs(runtime, proposals.map(|proposal| (proposal.tables[index], proposal.round)));
@@ -214,6 +215,7 @@ impl SiteMember {
         if self.stages.advance_tasks(runtime, computations) {
             self.leader.request_rerun(runtime.environment.now);
         }
+        self.stages.advance_state(runtime, computations);
         let configuration = runtime.get_configuration();
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
         let is_proposed = computations.find_endorsement(runtime).is_some();

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Forecast, Iteration, IterationPlan, IterationStart, Member, Speculation};
+use super::{Context, Forecast, Iteration, IterationPlan, IterationStart, Member, Speculation, Stateful};
 use crate::manifest::StageSpec;
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
@@ -131,6 +131,11 @@ pub struct Estimate {
 ///
 /// No upstream value is known yet, and `map` and `merge` see neither parameters nor the contributor count.
 pub trait Survey: Send + Sync {
+    /// Returns whether `map` also gets the devices that are not contributors, as for their stored values.
+    fn maps_all_devices(&self) -> bool {
+        false
+    }
+
     /// Returns one contributor's term.
     fn map(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Payload, StageError>;
 
@@ -151,6 +156,17 @@ pub trait Algorithm: Send + Sync {
     /// Returns this stage's speculation, with which it may finish without a phase.
     fn get_speculation(&self) -> Option<&dyn Speculation> {
         None
+    }
+
+    /// Returns the state that this stage keeps between cycles, unless that is only its last value.
+    fn get_state(&self) -> Option<&dyn Stateful> {
+        None
+    }
+
+    /// Returns the range outside which every `previous` value of the stage at `stage_index` has the same effect on this
+    /// stage as the range's end. Devices get their values clamped to it, which takes fewer bytes.
+    fn get_previous_range(&self, _stage_index: usize) -> [f64; 2] {
+        [f64::MIN, f64::MAX]
     }
 
     /// Returns whether the stage is done after its pre-aggregation, with the same value at every device.

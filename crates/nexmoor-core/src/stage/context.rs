@@ -3,7 +3,7 @@
 use alloc::format;
 use alloc::vec::Vec;
 
-use super::{Estimate, StageError};
+use super::{Estimate, StageError, StateFacts, StoredValues};
 use crate::{Mesh, NodeId, Reason};
 
 /// The facts of one round that all devices agree on.
@@ -19,12 +19,21 @@ pub struct Context<'a> {
     pub inactive: &'a [NodeId],
     /// The cycle that the round binds, or else the one in which it fixed its inputs.
     pub cycle: Option<u64>,
+    /// What the round reads of the state between cycles.
+    pub state: StateFacts<'a>,
 }
 
 impl<'a> Context<'a> {
     /// Returns the context of a pre-aggregation, which precedes the round's facts.
-    pub(crate) fn for_survey(mesh: &'a Mesh) -> Self {
-        Self { mesh, parameters: &[], contributor_count: 0, inactive: &[], cycle: None }
+    pub fn for_survey(mesh: &'a Mesh) -> Self {
+        Self {
+            mesh,
+            parameters: &[],
+            contributor_count: 0,
+            inactive: &[],
+            cycle: None,
+            state: StateFacts::default(),
+        }
     }
 
     /// Returns the parameter at `index`, or a [`Reason::MissingParameter`] error.
@@ -85,4 +94,13 @@ pub struct Member<'a> {
     /// pre-aggregation this is empty. A device without an input may lack a value, which is then NaN, and an error of
     /// an [`Operand`](super::Operand) that reads it.
     pub upstream: Vec<Settled>,
+    /// Its values from the last binding round. A forecast lacks them.
+    pub stored: StoredValues,
+}
+
+impl<'a> Member<'a> {
+    /// Returns a device without upstream and stored values.
+    pub fn new(node: NodeId, input: Option<&'a [f64]>) -> Self {
+        Self { node, input, upstream: Vec::new(), stored: StoredValues::default() }
+    }
 }

@@ -6,6 +6,7 @@ mod algorithm;
 mod bounded;
 mod context;
 mod encoding;
+mod feedback;
 mod iteration;
 mod operand;
 mod processor;
@@ -19,6 +20,7 @@ pub use self::algorithm::{Algorithm, Estimate, Payload, Query, Reduction, StageE
 pub use self::bounded::{Bounded, MAGNITUDE_FLOOR, ROUNDING_LIMIT};
 pub use self::context::{Context, Member, Settled};
 pub use self::encoding::{PayloadReader, PayloadValue};
+pub use self::feedback::{FinishedDevice, StageValues, StateElement, StateFacts, Stateful, StoredValues};
 pub use self::iteration::{Iteration, IterationPlan, IterationStart, Placement, Publication, Sample, Update};
 pub use self::operand::Operand;
 pub use self::processor::{

@@ -20,10 +20,12 @@ enum Source {
     },
     /// An index into [`Member::upstream`].
     Upstream(usize),
+    /// The last binding result of the stage with this index in the workflow.
+    Previous(usize),
     Constant(f64),
 }
 
-/// One or several input fields, arrays, upstream stages or constants, read in order as one vector. The array `x` is
+/// One or several input fields, arrays, upstream stages, previous results or constants, read in order as one vector. The array `x` is
 /// the input fields `x_0`, `x_1` and so on.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Operand {
@@ -48,6 +50,19 @@ fn parse_source(mesh: &Mesh, spec: &StageSpec, setting: &Setting) -> Result<Sour
         }
     };
     let workflow = &mesh.get_manifest().workflow;
+    if let Some(stage) = name.strip_prefix("previous.") {
+        let index = workflow.find_stage_index(stage);
+        return (index
+            .filter(|index| workflow.list_previous_indexes(spec).contains(index))
+            .map(Source::Previous))
+        .ok_or_else(|| match index {
+            Some(_) => format!("{name} needs previous = [\"{stage}\"] in this stage"),
+            None => format!(
+                "unknown stage in {name}; the stages are {}",
+                join_names(workflow.stages.iter().map(|stage| stage.name.as_str()))
+            ),
+        });
+    }
     let upstream_stages = spec.upstream.iter().filter_map(|index| workflow.stages.get(usize::from(*index)));
     let mut upstream_names = upstream_stages.map(|stage| stage.name.as_str());
     let field = workflow.inputs.iter().enumerate().find(|(_, field)| field.name == name);
@@ -91,6 +106,10 @@ impl Source {
                     || StageError::new(Reason::WaitingForUpstream, "the upstream value is not available"),
                 )
             }
+            Self::Previous(index) => match member.stored.get_previous(*index) {
+                [] => Err(StageError::new(Reason::StateLost, "the device has no previous value")),
+                values => Ok((values, 0.0)),
+            },
             Self::Constant(value) => Ok((slice::from_ref(value), 0.0)),
         }
     }
@@ -130,12 +149,22 @@ impl Operand {
         self.items.iter().flatten().any(|source| matches!(source, Source::Upstream(_)))
     }
 
+    /// Returns the index of the stage whose last binding result is the whole operand.
+    pub fn find_previous_index(&self) -> Option<usize> {
+        if let [Source::Previous(index)] = self.items.concat()[..] { Some(index) } else { None }
+    }
+
+    /// Returns whether the operand reads a stage's last binding result.
+    pub fn has_previous(&self) -> bool {
+        self.items.iter().flatten().any(|source| matches!(source, Source::Previous(_)))
+    }
+
     /// Returns the smallest and largest valid value of each element, or `None` if the operand reads an upstream
-    /// stage, whose length and limits are unknown when planning.
+    /// stage or a previous result, whose length and limits are unknown when planning.
     pub fn get_limits(&self) -> Option<Vec<(f64, f64)>> {
         let limits = self.items.iter().flatten().map(|source| match *source {
             Source::Field { minimum, maximum, .. } => Some((minimum, maximum)),
-            Source::Upstream(_) => None,
+            Source::Upstream(_) | Source::Previous(_) => None,
             Source::Constant(value) => Some((value, value)),
         });
         limits.collect()

@@ -218,7 +218,16 @@ impl<'a> Settings<'a> {
 
     /// Fails if the stage has a setting that no `get_*` call asked for.
     pub fn refuse_unknown_keys(&self) -> Result<(), SettingError> {
-        let Some(key) = self.spec.settings.keys().find(|key| !self.known_keys.contains(&key.as_str())) else {
+        let workflow = &self.mesh.get_manifest().workflow;
+        let is_read_later = (workflow.find_stage_index(&self.spec.name))
+            .is_some_and(|index| workflow.list_previous_readers(index).next().is_some());
+        let is_known = |key: &str| {
+            self.known_keys.contains(&key)
+                || [StageSpec::PREVIOUS_KEY, StageSpec::STATE_VERSION_KEY, StageSpec::STATE_HISTORY_KEY]
+                    .contains(&key)
+                || (key == StageSpec::INITIAL_KEY && is_read_later)
+        };
+        let Some(key) = self.spec.settings.keys().find(|key| !is_known(key)) else {
             return Ok(());
         };
         let (processor, keys) = (&self.spec.processor, join_names(self.known_keys.iter().copied()));

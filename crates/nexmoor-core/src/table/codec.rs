@@ -1,12 +1,14 @@
 //! Encodes a table column by column: whole for disks and archives, and as its difference from another for the radio, in
 //! about 2 bytes for each new input.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Round;
 use crate::crypto::{Digest, encode_value};
+use crate::feedback::{RegionState, decode_states, encode_states};
 use crate::table::{Entry, EntryInput, Table};
 use crate::wire::{
     Boot, RecordVersion, compute_divisor, decode_integers, encode_integers, pack_rows, unpack_rows,
@@ -174,11 +176,26 @@ impl Table {
         let field_count = count_fields(self.get_entries());
         let (rows, mut bytes) = (encode_rows(self.get_entries(), field_count), encode_value(&field_count));
         let extension_start = FIXED_COLUMN_COUNT + 2 * field_count;
-        let has_extension = rows.iter().any(|row| row[extension_start..] != [0; EXTENSION_COLUMN_COUNT]);
+        let has_extension = !self.states.is_empty()
+            || rows.iter().any(|row| row[extension_start..] != [0; EXTENSION_COLUMN_COUNT]);
         for column in 0..extension_start + usize::from(has_extension) * EXTENSION_COLUMN_COUNT {
             encode_column(&Vec::from_iter(rows.iter().map(|row| row[column] as i64)), &mut bytes);
         }
+        self.append_states(&[], &mut bytes);
         bytes
+    }
+
+    /// Appends the states unless they are those of `base`.
+    fn append_states(&self, base: &[Arc<RegionState>], bytes: &mut Vec<u8>) {
+        if self.states != base {
+            encode_states(&self.states, base, bytes);
+        }
+    }
+
+    /// Returns the table of `entries` and of the states that are all of `bytes`.
+    fn from_remainder(entries: Vec<Entry>, base: &[Arc<RegionState>], mut bytes: &[u8]) -> Option<Self> {
+        let states = if bytes.is_empty() { base.to_vec() } else { decode_states(base, &mut bytes)? };
+        bytes.is_empty().then(|| Self::from_parts(entries, states))
     }
 
     /// Reverses [`Self::encode_entries`]. The caller must compare the digest with a certified one.
@@ -191,7 +208,7 @@ impl Table {
                 .try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
         }
         let entries = rows.iter().map(|row| decode_row(row)).collect::<Option<_>>()?;
-        bytes.is_empty().then(|| Self::new(entries))
+        Self::from_remainder(entries, &[], bytes)
     }
 
     /// Encodes which entries differ from those of `base`, a table of the same region, and how.
@@ -207,6 +224,7 @@ impl Table {
         let mut bytes = encode_value(&field_count);
         pack_rows(&changes, &alloc::vec![Vec::from([0]); changes.len()], &mut bytes);
         pack_rows(&rows, &base_rows, &mut bytes);
+        self.append_states(&base.states, &mut bytes);
         bytes
     }
 
@@ -220,7 +238,7 @@ impl Table {
         for ((entry, _), row) in changed.into_iter().zip(unpack_rows(base_rows, &mut delta)?) {
             *entry = decode_row(&row)?;
         }
-        delta.is_empty().then(|| Self::new(entries))
+        Self::from_remainder(entries, &self.states, delta)
     }
 }
 

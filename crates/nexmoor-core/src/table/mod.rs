@@ -9,11 +9,13 @@ mod entry;
 mod store;
 mod summary;
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
+use crate::feedback::RegionState;
 use crate::wire::{Boot, NodeSet, Record};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
@@ -29,6 +31,8 @@ pub(crate) use self::summary::{compute_summary, get_counted_values, merge_survey
 #[serde(try_from = "codec::EncodedTable", into = "codec::EncodedTable")]
 pub struct Table {
     entries: Vec<Entry>,
+    /// The last two states of the stages, the later one last. A workflow without state has none.
+    states: Vec<Arc<RegionState>>,
     digest: Digest,
 }
 
@@ -41,7 +45,37 @@ impl PartialEq for Table {
 impl Table {
     /// Returns the table of `entries`. All inputs that have values must have equally many.
     pub fn new(entries: Vec<Entry>) -> Self {
-        Self { digest: codec::hash_entries(&entries), entries }
+        Self::from_parts(entries, Vec::new())
+    }
+
+    fn from_parts(entries: Vec<Entry>, states: Vec<Arc<RegionState>>) -> Self {
+        let digest = match codec::hash_entries(&entries) {
+            digest if states.is_empty() => digest,
+            digest => Digest::compute("table with state", &(digest, &states)),
+        };
+        Self { entries, states, digest }
+    }
+
+    /// Returns the last two states of the stages, the later one last.
+    pub fn get_states(&self) -> &[Arc<RegionState>] {
+        &self.states
+    }
+
+    /// Returns the table with `state` after its latest one, unless it holds that already.
+    pub fn add_state(self, state: &Arc<RegionState>) -> Self {
+        match self.states.last() {
+            Some(latest) if latest.round >= state.round => self,
+            latest => {
+                let states = latest.into_iter().chain([state]).cloned().collect();
+                Self::from_parts(self.entries, states)
+            }
+        }
+    }
+
+    /// Returns whether the table stands for a lost one, and has had no record since.
+    pub(crate) fn is_replacement(&self) -> bool {
+        self.states.is_empty()
+            && self.entries.iter().all(|entry| entry.is_unknown && entry.record_version.sequence == 0)
     }
 
     /// Returns a table without records. `is_unknown` says that its devices may have had acknowledged inputs.
@@ -91,7 +125,9 @@ impl Table {
         for record in records {
             entries[mesh.find_region_position(record.node)].apply_record(mesh, round, clock, record);
         }
-        Self::new(entries)
+        // Records make a replacement look like any other table, so the loss of its state is written down first.
+        let is_lost = self.is_replacement() && mesh.get_manifest().workflow.has_state();
+        Self::from_parts(entries, if is_lost { Vec::from([Arc::default()]) } else { self.states.clone() })
     }
 
     /// Returns the table that has the later entry of each device, of this table and `other`. Both follow from `base` by
@@ -107,7 +143,12 @@ impl Table {
             };
             if is_other_later { other.clone() } else { own.clone() }
         };
-        Self::new(self.entries.iter().zip(&other.entries).zip(&base.entries).map(select_entry).collect())
+        let entries = self.entries.iter().zip(&other.entries).zip(&base.entries).map(select_entry).collect();
+        let get_round = |table: &Self| table.states.last().map(|state| state.round);
+        Self::from_parts(
+            entries,
+            if get_round(other) > get_round(self) { other } else { self }.states.clone(),
+        )
     }
 
     /// Returns the entries of the neighbors of `node` in the table's region that accuse it.
@@ -136,7 +177,7 @@ impl Table {
                 entry.record_round = base.record_round;
             }
         }
-        Self::new(entries)
+        Self::from_parts(entries, self.states)
     }
 
     /// Returns the number of entries that took a record in `round`, which follows `base`. Without replicas, only the answers

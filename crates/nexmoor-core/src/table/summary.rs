@@ -2,8 +2,9 @@
 
 use alloc::vec::Vec;
 
-use crate::crypto::Digest;
+use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
+use crate::feedback::read_state;
 use crate::input::validate_input;
 use crate::speculation::speculate_region;
 use crate::stage::{Context, Member, Payload, StageError, sanitize_result};
@@ -64,7 +65,8 @@ pub(crate) fn reduce_inputs(
     let compute_survey = |index: usize| {
         let survey =
             environment.stages[index].get_survey().filter(|_| !speculation.replaces_survey(index))?;
-        let contributors = members.iter().filter(|member| member.input.is_some());
+        let contributors =
+            members.iter().filter(|member| member.input.is_some() || survey.maps_all_devices());
         merge_surveys(environment, index, contributors.map(|member| survey.map(&context, member)))
     };
     ((0..environment.stages.len()).map(compute_survey).collect(), speculation)
@@ -118,15 +120,20 @@ pub(crate) fn compute_summary(
     let entries = mesh.get_zone_nodes(region).iter().zip(table.get_entries());
     let build_member = |(node, entry): (&NodeId, _)| {
         let input = get_counted_values(mesh, &membership, (read_s, clock), *node, entry);
-        Member { node: *node, input, upstream: Vec::new() }
+        Member::new(*node, input)
     };
     let polled = entries.clone().filter(|(node, _)| {
         mesh.get_policy().input_replicas == 0
             && ![&membership.excluded, &membership.suspended].iter().any(|set| set.contains(**node))
     });
     let polled_s = polled.map(|(_, entry)| entry.polled_s).min();
-    let members = Vec::from_iter(entries.map(build_member));
-    let (surveys, speculation) = reduce_inputs(environment, &query.guess, region, &members);
+    let (mut members, state) =
+        (Vec::from_iter(entries.map(build_member)), read_state(environment, (region, table), None));
+    let stored = state.iter().flat_map(|state| state.list_device_values(environment, region));
+    members.iter_mut().zip(stored).for_each(|(member, stored)| member.stored = stored);
+    let (mut surveys, speculation) = reduce_inputs(environment, &query.guess, region, &members);
+    let header = state.map(|state| encode_value(&state.build_header(environment)));
+    surveys.extend(header.map(|bytes| Some(Ok(Payload { reals: Vec::new(), bytes }))));
     let inputs = Vec::from_iter(table.get_entries().iter().map(|entry| &entry.input));
     let counted = NodeSet::from_iter(members.iter().filter_map(|member| member.input.and(Some(member.node))));
     membership.dropped = list_dropped_devices(mesh.get_zone_nodes(region), table, &membership, &counted);

@@ -35,6 +35,7 @@ pub struct OutcomePart {
     /// The entries of the devices that may not recognize their tags.
     pub entries: Vec<(NodeId, Entry)>,
     /// The index of each stage that is done and has details, with the result of each of [`Mesh::get_zone_cells`].
+    /// The index after the last stage has one result, with the stored values that the devices read.
     pub results: Vec<(usize, Vec<Result<Payload, StageError>>)>,
     /// The counted inputs of the devices whose units another device hosts in a running iteration.
     pub hosted_inputs: Vec<(NodeId, Vec<f64>)>,

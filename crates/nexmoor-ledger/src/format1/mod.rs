@@ -187,6 +187,7 @@ pub(crate) fn verify_certificates(
     };
     let phases: Option<_> = phase_results.into_iter().map(verify_phase_result).collect();
     let round = CertifiedRound {
+        state: Default::default(),
         round: snapshot.round,
         binding_cycle: snapshot.binding_cycle,
         previous_binding_cycle: None,
@@ -222,6 +223,7 @@ impl RegionReader for TableDigests {
         };
         let inputs = read_inputs().ok_or(ReplayError::InvalidRegion(region))?;
         Ok(RegionContent {
+            table: None,
             finished_unix_ms,
             inputs,
             accusations: BTreeMap::new(),

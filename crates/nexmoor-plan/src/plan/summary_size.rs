@@ -29,10 +29,12 @@ fn create_sample_input(mesh: &Mesh, node: NodeId) -> Vec<f64> {
 /// Returns the size of the pre-aggregation of `stage` over `inputs`, if it has one.
 fn measure_survey_bytes(mesh: &Mesh, stage: &dyn Algorithm, inputs: &[(NodeId, Vec<f64>)]) -> Option<usize> {
     let survey = stage.get_survey()?;
-    let context = Context { mesh, parameters: &[], contributor_count: 0, inactive: &[], cycle: None };
-    let terms = Vec::from_iter(inputs.iter().filter_map(|(node, values)| {
-        survey.map(&context, &Member { node: *node, input: Some(values), upstream: Vec::new() }).ok()
-    }));
+    let context = Context::for_survey(mesh);
+    let terms = Vec::from_iter(
+        inputs
+            .iter()
+            .filter_map(|(node, values)| survey.map(&context, &Member::new(*node, Some(values))).ok()),
+    );
     terms.first()?;
     Some(survey.merge(&context, &Vec::from_iter(&terms)).ok()?.get_byte_count())
 }

@@ -1,6 +1,6 @@
 //! Builds a [`Workflow`] from named parts. Stages may be added in any order and form any acyclic graph.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use nexmoor_core::manifest::{InputField, ParameterField, Policy, Setting, StageSpec, Workflow};
@@ -9,6 +9,7 @@ use crate::PlanError;
 
 /// The largest number of inputs, of parameters and of stages.
 pub(super) const MAX_ENTRY_COUNT: usize = 256;
+const PREVIOUS_PREFIX: &str = "previous.";
 const MAX_NAME_BYTES: usize = 64;
 
 /// Why a workflow is invalid.
@@ -42,6 +43,7 @@ impl From<WorkflowError> for PlanError {
 pub struct StageBuilder {
     spec: StageSpec,
     upstream: Vec<String>,
+    previous: Vec<String>,
 }
 
 impl StageBuilder {
@@ -50,6 +52,7 @@ impl StageBuilder {
         Self {
             spec: StageSpec { name: name.into(), processor: processor.into(), ..StageSpec::default() },
             upstream: Vec::new(),
+            previous: Vec::new(),
         }
     }
 
@@ -59,8 +62,24 @@ impl StageBuilder {
         self
     }
 
+    /// Lets the stage read the last binding result of `stage`, as the operand `previous.STAGE`.
+    pub fn add_previous(mut self, stage: &str) -> Self {
+        self.previous.push(stage.into());
+        self
+    }
+
     /// Sets one of the processor's settings.
+    /// An operand `previous.STAGE` in `value` implies [`Self::add_previous`].
     pub fn set_setting(mut self, key: &str, value: Setting) -> Self {
+        for item in if let Setting::List(items) = &value { items } else { std::slice::from_ref(&value) } {
+            match item {
+                Setting::Text(text) if key == StageSpec::PREVIOUS_KEY => self = self.add_previous(text),
+                Setting::Text(text) if text.starts_with(PREVIOUS_PREFIX) => {
+                    self = self.add_previous(&text[PREVIOUS_PREFIX.len()..])
+                }
+                _ => {}
+            }
+        }
         self.spec.settings.insert(key.into(), value);
         self
     }
@@ -212,6 +231,26 @@ fn check_range(
     Ok(())
 }
 
+/// Returns the stage with all that it reads of the last binding round in its setting `previous`.
+fn resolve_previous(names: &Names, stage: &StageBuilder) -> Result<StageSpec, WorkflowError> {
+    let (key, mut spec) = (StageSpec::PREVIOUS_KEY, stage.spec.clone());
+    let is_name = |item: &Setting| matches!(item, Setting::Text(_));
+    if spec
+        .settings
+        .get(key)
+        .is_some_and(|setting| !matches!(setting, Setting::List(items) if items.iter().all(is_name)))
+    {
+        return Err(WorkflowError::new("stage", &spec.name, key, "previous must be a list of stage names"));
+    }
+    let previous = BTreeSet::from_iter(&stage.previous);
+    previous.iter().try_for_each(|name| names.resolve_name(name, &spec.name, key).map(drop))?;
+    if !previous.is_empty() {
+        spec.settings
+            .insert(key.into(), Setting::List(previous.into_iter().cloned().map(Setting::Text).collect()));
+    }
+    Ok(spec)
+}
+
 /// Sorts topologically, keeping the given order wherever it is valid.
 fn sort_stages(stages: &[StageBuilder]) -> Result<Vec<StageSpec>, WorkflowError> {
     let names = Names::index("stage", stages.iter().map(|stage| &stage.spec.name))?;
@@ -227,8 +266,10 @@ fn sort_stages(stages: &[StageBuilder]) -> Result<Vec<StageSpec>, WorkflowError>
             if let Some(start) = path.iter().position(|visited| *visited == next) {
                 let cycle =
                     path[start..].iter().chain([&next]).map(|index| stages[*index].spec.name.as_str());
-                let message =
-                    format!("upstream stages form a cycle: {}", cycle.collect::<Vec<_>>().join(" -> "));
+                let message = format!(
+                    "upstream stages form a cycle: {}; list one of them in previous instead, to read its last binding result",
+                    cycle.collect::<Vec<_>>().join(" -> ")
+                );
                 return Err(WorkflowError::new("stage", &stages[next].spec.name, "upstream", message));
             }
             path.push(next);
@@ -236,7 +277,7 @@ fn sort_stages(stages: &[StageBuilder]) -> Result<Vec<StageSpec>, WorkflowError>
         }
         sorted_indexes[index] = Some(sorted.len() as u16);
         let upstream = upstream[index].iter().filter_map(|next| sorted_indexes[*next]).collect();
-        sorted.push(StageSpec { upstream, ..stages[index].spec.clone() });
+        sorted.push(StageSpec { upstream, ..resolve_previous(&names, &stages[index])? });
     }
     Ok(sorted)
 }

@@ -147,8 +147,18 @@ impl<'a> Entry<'a> {
         for upstream in self.take_optional::<Vec<String>>("upstream")?.unwrap_or_default() {
             stage = stage.add_upstream(&upstream);
         }
+        // A table that names no file is a group of settings, such as `curtail.by`.
+        let is_group = |table: &&Table| !table.keys().any(|key| key.ends_with("_file") || key == "column");
         for (key, value) in &self.table {
-            stage = stage.set_setting(key, self.convert_setting(key, value, load_file)?);
+            let entries = match value.as_table().filter(|table| !table.is_empty()).filter(is_group) {
+                Some(group) => {
+                    group.iter().map(|(inner_key, value)| (format!("{key}.{inner_key}"), value)).collect()
+                }
+                None => vec![(key.clone(), value)],
+            };
+            for (key, value) in entries {
+                stage = stage.set_setting(&key, self.convert_setting(&key, value, load_file)?);
+            }
         }
         Ok(stage)
     }

@@ -19,7 +19,9 @@ mod singularity;
 mod solver;
 mod sparse;
 mod speculation;
+mod storage;
 mod system;
+mod transient;
 mod valid_range;
 mod varying;
 mod well_range;
@@ -40,6 +42,7 @@ use self::plan::{MAX_OVERLAP, Plan, build_plan};
 use self::real::{DoubleDouble, Real};
 use self::solver::LinearSolve;
 use self::system::{System, get_level_count};
+use self::transient::TransientSolve;
 use self::valid_range::ValidRanges;
 use self::varying::check_varying_part;
 use self::well_range::WellRanges;
@@ -129,11 +132,15 @@ fn build_solver<T: Real>(
     options: Options,
     plan: Plan,
 ) -> Result<Arc<dyn Algorithm>, SettingError> {
-    let ranges = options.valid_ranges.clone();
+    let (ranges, gains) = (options.valid_ranges.clone(), plan.gains.clone());
     let solver = LinearSolve::<T>::new(mesh, spec, system.clone(), options, plan)?;
-    Ok(match ranges {
-        Some(ranges) => Arc::new(CheckedSolve { solver, system, ranges }),
+    let solver: Arc<dyn Algorithm> = match ranges {
+        Some(ranges) => Arc::new(CheckedSolve { solver, system: system.clone(), ranges }),
         None => Arc::new(solver),
+    };
+    Ok(match system.storage.as_ref().map(|storage| storage.stage_index) {
+        Some(stage_index) => Arc::new(TransientSolve::<T>::new(solver, system, stage_index, gains)),
+        None => solver,
     })
 }
 

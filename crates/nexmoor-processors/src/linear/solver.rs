@@ -24,6 +24,7 @@ use super::encoding::{MAX_VALUE_BYTES, Magnitude};
 use super::jacobi::{Jacobi, JacobiPlan};
 use super::plan::Plan;
 use super::real::Real;
+use super::storage::{attach_elements, list_elements};
 use super::system::System;
 use super::{METHODS, Method, Options};
 
@@ -168,6 +169,7 @@ impl<T: Real> LinearSolve<T> {
 
     /// Returns what the devices of `cell` get of the `values` of [`Self::solve_cell`].
     pub fn encode_cell(&self, mesh: &Mesh, accuracy: Accuracy, cell: ZoneId, values: &[f64]) -> Payload {
+        let elements = self.system.has_storage().then(|| list_elements(&self.system, mesh, cell, values));
         let answers = self
             .system
             .get_zone_rows(mesh, cell)
@@ -177,7 +179,9 @@ impl<T: Real> LinearSolve<T> {
         let policy = mesh.get_policy();
         let floor_fraction = if policy.has_legacy_numerics() { RELATIVE_FLOOR } else { 0.0 };
         let slack = accuracy.compute_slack(&values, policy.tolerance, floor_fraction);
-        encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 })
+        let answers =
+            encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 });
+        attach_elements(answers, elements.unwrap_or_default())
     }
 }
 

@@ -13,6 +13,7 @@ use nexmoor_core::stage::{Bounded, Context, Member, Operand, SettingError, Setti
 use nexmoor_core::{Mesh, NodeId, Reason, ZoneId};
 
 use super::sparse::{get_row_scale, validate_matrix};
+use super::storage::Storage;
 use super::varying::{check_value_count, read_varying};
 use super::wells::{RowRole, attach_wells, read_wells};
 use crate::reducers::Ball;
@@ -42,6 +43,8 @@ impl IndexLists {
 pub(super) struct System {
     matrix: Arc<SparseMatrix>,
     constant: Option<Arc<[f64]>>,
+    /// Present if the system is one time step. `matrix` includes it.
+    pub storage: Option<Storage>,
     varying: Option<Operand>,
     varying_scale: f64,
     /// Present if the system's flows are volumes in this many seconds, and the varying part is a volume in one cycle.
@@ -89,6 +92,11 @@ fn is_m_matrix_row(matrix: &SparseMatrix, row: u32) -> bool {
 
 impl System {
     pub fn read(settings: &mut Settings<'_>) -> Result<Self, SettingError> {
+        Self::read_time_step(settings, 1)
+    }
+
+    /// Reads the system whose storage term is that of a step of `cycle_count` cycles.
+    pub fn read_time_step(settings: &mut Settings<'_>, cycle_count: u64) -> Result<Self, SettingError> {
         let mesh = settings.get_mesh();
         let mut matrix = settings.require("matrix", Settings::get_matrix)?;
         let row_count =
@@ -99,6 +107,7 @@ impl System {
             let message = format!("found {} values; expected {row_count}, one per row", constant.len());
             return Err(settings.build_error("constant", message));
         }
+        let storage = Storage::read(settings, &mut matrix, cycle_count)?;
         let wells = read_wells(settings, row_count)?;
         let row_roles = wells.map(|wells| attach_wells(&wells, &mut matrix, &mut row_devices));
         let couplings = (0..row_devices.len() as u32).flat_map(|row| {
@@ -110,6 +119,7 @@ impl System {
         settings.get_positive_number("head_tolerance_m")?;
         Ok(Self {
             constant,
+            storage,
             varying: read_varying(settings)?,
             varying_scale: settings.get_number("upstream_scale")?.unwrap_or(1.0),
             period_s: settings.get_positive_number("period_s")?,
@@ -147,7 +157,7 @@ impl System {
     }
 
     fn get_row_role(&self, row: u32) -> RowRole {
-        let default = RowRole { share: 1.0, is_answer: true, is_transfer: false };
+        let default = RowRole { share: 1.0, is_answer: true, ..RowRole::default() };
         self.row_roles.as_ref().map_or(default, |roles| roles[row as usize])
     }
 
@@ -160,6 +170,26 @@ impl System {
     /// of a relative error.
     pub fn is_solution_row(&self, row: u32) -> bool {
         !self.get_row_role(row).is_transfer
+    }
+
+    /// Returns the row of the setting `matrix` whose value the solution `row` has.
+    pub fn get_original_row(&self, row: u32) -> u32 {
+        self.get_row_role(row).copied_row.unwrap_or(row)
+    }
+
+    /// Returns whether each round is one time step from the previous binding round's solution.
+    pub fn has_storage(&self) -> bool {
+        self.storage.is_some()
+    }
+
+    /// Returns the part of the right-hand side of each row of `member` that does not vary within a round.
+    pub fn list_fixed_terms(&self, member: &Member<'_>) -> Vec<Bounded> {
+        match &self.storage {
+            Some(storage) => storage.compute_terms(self, member),
+            None => {
+                self.get_device_rows(member.node).iter().map(|row| self.get_constant(*row).into()).collect()
+            }
+        }
     }
 
     /// Returns whether the varying part is the first upstream stage.
@@ -244,6 +274,16 @@ impl System {
         context: &Context<'_>,
         member: &Member<'_>,
     ) -> Result<Vec<Bounded>, StageError> {
+        self.add_varying_terms(context, member, self.list_fixed_terms(member))
+    }
+
+    /// Returns the `fixed` term of each row of `member`, plus the varying part.
+    pub fn add_varying_terms(
+        &self,
+        context: &Context<'_>,
+        member: &Member<'_>,
+        fixed: Vec<Bounded>,
+    ) -> Result<Vec<Bounded>, StageError> {
         let (rows, varying_scale) = (self.get_device_rows(member.node), self.compute_varying_scale(context));
         let varying = match (&self.varying, member.input) {
             (Some(operand), Some(_)) => {
@@ -254,19 +294,22 @@ impl System {
             }
             _ => vec![Bounded::default()],
         };
-        let terms = rows.iter().zip(varying.iter().cycle());
+        let terms = rows.iter().zip(fixed).zip(varying.iter().cycle());
         Ok(terms
-            .map(|(row, varying)| self.compute_term(*row, self.get_constant(*row), varying_scale, *varying))
+            .map(|((row, fixed), varying)| self.compute_term(*row, fixed, varying_scale, *varying))
             .collect())
     }
 
     /// Returns `constant` plus the part of a device's `varying` value that applies to its `row`.
-    pub fn compute_term(&self, row: u32, constant: f64, varying_scale: f64, varying: Bounded) -> Bounded {
+    pub fn compute_term(&self, row: u32, constant: Bounded, varying_scale: f64, varying: Bounded) -> Bounded {
         let scale = varying_scale * self.get_row_role(row).share;
         let term = scale * varying.value;
-        let value = constant + term;
+        let value = constant.value + term;
         let rounding_error = if term == 0.0 { 0.0 } else { f64::EPSILON * (term.abs() + value.abs()) };
-        Bounded { value, absolute_error: scale.abs() * varying.absolute_error + rounding_error }
+        Bounded {
+            value,
+            absolute_error: scale.abs() * varying.absolute_error + rounding_error + constant.absolute_error,
+        }
     }
 
     /// Returns the right-hand side of the rows of `cell`, in the order of [`Self::get_zone_rows`]. A device that
@@ -279,7 +322,7 @@ impl System {
     ) -> Result<Vec<Bounded>, StageError> {
         let mut right_hand_side = Vec::new();
         for node in context.mesh.get_zone_nodes(cell) {
-            let without_input = Member { node: *node, input: None, upstream: Vec::new() };
+            let without_input = Member::new(*node, None);
             let member = members.iter().find(|member| member.node == *node).unwrap_or(&without_input);
             right_hand_side.extend(self.read_device_terms(context, member)?);
         }

@@ -27,6 +27,8 @@ pub(super) struct RowRole {
     pub is_answer: bool,
     /// Whether the row is a transfer row, whose value is no element of the original solution.
     pub is_transfer: bool,
+    /// The original row of a copy row.
+    pub copied_row: Option<u32>,
 }
 
 /// Returns the setting `wells`: the shares, with one row per device and one column per row of the system.
@@ -69,16 +71,16 @@ pub(super) fn attach_wells(
         let holds_all_wells = device_wells.clone().all(|(row, _)| row_devices[row as usize] == device);
         for (row, share) in device_wells {
             if holds_all_wells {
-                roles[row as usize] = RowRole { share, is_answer: true, is_transfer: false };
+                roles[row as usize] = RowRole { share, is_answer: true, ..RowRole::default() };
                 continue;
             }
             let (copy_row, weight) = (roles.len() as u32, 1.0 / get_row_scale(matrix, row));
             entries.extend([(copy_row, copy_row, weight), (copy_row, row, -weight)]);
-            roles.push(RowRole { share: 0.0, is_answer: true, is_transfer: false });
+            roles.push(RowRole { is_answer: true, copied_row: Some(row), ..RowRole::default() });
             if share != 0.0 {
                 let transfer_row = copy_row + 1;
                 entries.extend([(transfer_row, transfer_row, weight), (row, transfer_row, -weight)]);
-                roles.push(RowRole { share, is_answer: false, is_transfer: true });
+                roles.push(RowRole { share, is_transfer: true, ..RowRole::default() });
             }
         }
         row_devices.resize(roles.len(), device);

@@ -73,12 +73,19 @@ impl Driver {
     }
 
     fn get_context(&self) -> Context<'_> {
-        Context { mesh: &self.mesh, parameters: &[], contributor_count: 1, inactive: &[], cycle: self.cycle }
+        Context {
+            mesh: &self.mesh,
+            parameters: &[],
+            contributor_count: 1,
+            inactive: &[],
+            cycle: self.cycle,
+            state: Default::default(),
+        }
     }
 
     fn get_member(&self, node: NodeId) -> Member<'_> {
         let input = self.problem.sources[node.to_index()].as_ref().map(std::slice::from_ref);
-        Member { node, input, upstream: Vec::new() }
+        Member::new(node, input)
     }
 
     fn get_members(&self, zone: ZoneId) -> Vec<Member<'_>> {

@@ -36,9 +36,16 @@ fn an_ambiguous_stage_that_was_already_planned_builds_and_does_not_settle() {
     let (mesh, spec) = (build_mesh(2, 0, problem.period), problem.to_spec());
     let algorithm =
         nexmoor_processors::build_registry().get_factory(&spec).unwrap().build(&mesh, &spec).unwrap();
-    let context = Context { mesh: &mesh, parameters: &[], contributor_count: 1, inactive: &[], cycle: None };
+    let context = Context {
+        mesh: &mesh,
+        parameters: &[],
+        contributor_count: 1,
+        inactive: &[],
+        cycle: None,
+        state: Default::default(),
+    };
     let Ok(Step::Sweep(query)) = algorithm.begin(&context, None) else { panic!("expected a sweep") };
-    let members = [Member { node: NodeId(0), input: Some(&[2.0]), upstream: Vec::new() }];
+    let members = [Member::new(NodeId(0), Some(&[2.0]))];
     let error = algorithm.reduce_cell(&context, &query, ZoneId::ROOT, &members, &[]).unwrap_err();
     assert!(error.reason == Reason::ProcessorError && error.message.contains("wells.csv"), "{error}");
 }

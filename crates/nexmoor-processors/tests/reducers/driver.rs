@@ -81,14 +81,26 @@ impl Driver {
     /// Runs all stages, and returns the run of the last one.
     pub fn run_round(&self, inputs: &Inputs, parameters: &[Option<f64>]) -> Result<StageRun, StageError> {
         let contributor_count = inputs.iter().flatten().count() as u32;
-        let context = Context { mesh: &self.mesh, parameters, contributor_count, inactive: &[], cycle: None };
+        let context = Context {
+            mesh: &self.mesh,
+            parameters,
+            contributor_count,
+            inactive: &[],
+            cycle: None,
+            state: Default::default(),
+        };
         let mut runs: Vec<StageRun> = Vec::new();
         for (spec, stage) in self.mesh.get_manifest().workflow.stages.iter().zip(self.stages.iter()) {
             let members = self.mesh.get_nodes().map(|node| {
                 let estimates =
                     spec.upstream.iter().map(|index| &runs[usize::from(*index)].estimates[node.to_index()]);
                 let upstream = estimates.cloned().map(Settled::from_uncertified).collect();
-                Member { node, input: inputs[node.to_index()].as_deref(), upstream }
+                Member {
+                    node,
+                    input: inputs[node.to_index()].as_deref(),
+                    upstream,
+                    stored: Default::default(),
+                }
             });
             let run = self.run_stage(stage.as_ref(), &context, &members.collect::<Vec<_>>())?;
             runs.push(run);

@@ -47,7 +47,14 @@ fn count_bytes(payloads: &Payloads) -> usize {
 
 impl Pipeline {
     pub fn get_context<'a>(&'a self, parameters: &'a [Option<f64>], contributor_count: u32) -> Context<'a> {
-        Context { mesh: &self.mesh, parameters, contributor_count, inactive: &[], cycle: None }
+        Context {
+            mesh: &self.mesh,
+            parameters,
+            contributor_count,
+            inactive: &[],
+            cycle: None,
+            state: Default::default(),
+        }
     }
 
     fn map_stages(&self, mut compute: impl FnMut(usize, &dyn Speculation) -> Option<Payload>) -> Payloads {
@@ -66,6 +73,7 @@ impl Pipeline {
         upstream: Option<&Vec<Estimate>>,
     ) -> Vec<Member<'a>> {
         let build_member = |node: &NodeId| Member {
+            stored: Default::default(),
             node: *node,
             input: inputs[node.to_index()].as_deref(),
             upstream: Vec::from_iter(
@@ -179,6 +187,7 @@ impl Pipeline {
                 regions: regions.collect(),
                 survey: surveys.and_then(|surveys| surveys[index].as_ref()),
                 common: Member {
+                    stored: Default::default(),
                     node: NodeId(0),
                     input: None,
                     upstream: vec![Settled::from_uncertified(common.clone())],

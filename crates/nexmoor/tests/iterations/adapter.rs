@@ -113,8 +113,7 @@ fn reduce_zone(
         let children = children.collect::<Result<Vec<_>, _>>()?;
         algorithm.reduce_zone(context, query, zone, &children.iter().map(Some).collect::<Vec<_>>())
     } else {
-        let build_member =
-            |node: &NodeId| Member { node: *node, input: Some(&[0.0; 3]), upstream: Vec::new() };
+        let build_member = |node: &NodeId| Member::new(*node, Some(&[0.0; 3]));
         let members: Vec<_> = nodes.iter().map(build_member).collect();
         let commits: Vec<_> = nodes.iter().copied().map(get_commit).collect();
         algorithm.reduce_cell(context, query, zone, &members, &commits.iter().map(Some).collect::<Vec<_>>())
@@ -127,6 +126,7 @@ fn run_check(get_commit: impl Fn(&Mesh, NodeId) -> Payload) -> bool {
     let deployment = build_scenario(TWO_STAGES, 1).deployment;
     let plan = build_plan(&deployment, &build_registry(Defect::None), KeySource::Seeded(1)).unwrap();
     let context = Context {
+        state: Default::default(),
         mesh: &plan.mesh,
         parameters: &[],
         contributor_count: NODE_COUNT,

@@ -68,6 +68,8 @@ struct Attempt {
     triggers: Triggers,
     /// Whether this member needs the round itself, whichever member holds the records.
     needs_rerun: bool,
+    /// Whether a batch with the next state has been closed or called for.
+    saves_state: bool,
     /// The trigger that the root has been told of since the latest batch, and whether it may wait for a batch of this leader.
     announced_trigger: RoundTrigger,
     is_awaited: bool,
@@ -243,6 +245,13 @@ impl Collector {
     pub fn request_rerun(&mut self, now: Instant) {
         self.attempt.needs_rerun = true;
         self.attempt.triggers.add_request(now, RoundTrigger::FullPoll.into());
+    }
+
+    /// Calls for one batch in this round that adds the next state to the table.
+    pub fn request_state_batch(&mut self, now: Instant, trigger: RoundTrigger) {
+        if !core::mem::replace(&mut self.attempt.saves_state, true) {
+            self.attempt.triggers.add_request(now, trigger.into());
+        }
     }
 
     pub fn handle_certificate(&mut self) {
@@ -423,7 +432,10 @@ impl Collector {
         } else {
             NodeSet::default()
         };
-        let table = table.revert_presence(mesh, context.region, context.base?, &unheard);
+        let mut table = table.revert_presence(mesh, context.region, context.base?, &unheard);
+        if let Some(state) = context.device.find_next_state(context.region).filter(|_| !is_repeated) {
+            (table, self.attempt.saves_state) = (table.add_state(state), true);
+        }
         self.inherit_triggers();
         let attempt = &mut self.attempt;
         let header = BatchHeader {

@@ -4,6 +4,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::environment::Environment;
+use crate::feedback::RegionState;
 use crate::log::pool::VerifiedRecord;
 use crate::manifest::{Configuration, Sites};
 use crate::table::{BatchClock, Entry, Table};
@@ -21,6 +22,10 @@ pub(super) trait Device {
     fn list_rivals(&self) -> Vec<(Batch, Arc<Table>)>;
     /// With a `max_input_age`, returns the clock of a batch that closes at the Unix time `time_s`.
     fn build_batch_clock(&self, time_s: u64) -> Option<BatchClock>;
+    /// Returns the state that the next table of `region` should add.
+    fn find_next_state(&self, _region: ZoneId) -> Option<&Arc<RegionState>> {
+        None
+    }
 }
 
 #[derive(Clone, Copy)]

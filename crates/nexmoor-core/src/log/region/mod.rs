@@ -27,7 +27,7 @@ use crate::runtime::Runtime;
 use crate::table::{BatchClock, Table};
 use crate::time::Duration;
 use crate::transport::{Arrival, Audience};
-use crate::wire::{Batch, Dependency, Item, Notice, Record, RequestBody, Statement};
+use crate::wire::{Batch, Dependency, Item, Notice, Record, RequestBody, RoundTrigger, Statement};
 use crate::{Instant, NodeId, Round, ZoneId};
 
 /// The [`Device`] of a running agent.
@@ -48,6 +48,10 @@ impl Device for Layers<'_> {
 
     fn build_batch_clock(&self, time_s: u64) -> Option<BatchClock> {
         build_batch_clock(self.0, time_s)
+    }
+
+    fn find_next_state(&self, region: ZoneId) -> Option<&Arc<crate::feedback::RegionState>> {
+        self.0.find_next_state(region)
     }
 }
 
@@ -318,6 +322,16 @@ impl RegionLeader {
         }
         if is_first {
             self.announce_takeover(runtime);
+        }
+        if is_first && runtime.find_next_state(self.region).is_some() {
+            // A round or a switch that waits for the state is urgent. Otherwise that batch leaves the radio to the binding round.
+            if runtime.is_binding_held
+                || runtime.get_latest_proposal().get_header().is_some_and(|header| header.state.is_pending())
+            {
+                self.collector.request_state_batch(runtime.environment.now, RoundTrigger::Urgent);
+            } else if !runtime.transport.poll_binding_round(&mut runtime.environment) {
+                self.collector.request_state_batch(runtime.environment.now, RoundTrigger::Background);
+            }
         }
         if can_lead {
             self.start_scheduled_poll(runtime, batches);

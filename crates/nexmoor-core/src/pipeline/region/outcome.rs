@@ -7,9 +7,10 @@ use alloc::vec::Vec;
 use super::state::{RegionState, evaluate_stages, list_iteration_keys};
 use crate::crypto::encode_value;
 use crate::environment::Environment;
+use crate::feedback::encode_device_values;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::hosting::is_hosted_elsewhere;
-use crate::stage::StageError;
+use crate::stage::{Payload, StageError};
 use crate::table::{EntryInput, Table};
 use crate::wire::{
     EntryTag, Membership, NodeSet, Outcome, OutcomePart, OutcomeScope, Progress, RoundHeader, StageState,
@@ -89,6 +90,7 @@ pub(super) fn describe_outcome(
 }
 
 struct PartBuilder<'a> {
+    environment: &'a Environment,
     mesh: &'a Mesh,
     computation: &'a Computation,
     state: &'a RegionState,
@@ -124,16 +126,25 @@ impl PartBuilder<'_> {
             Some((*node, state.get_values(mesh, computation, *node)?.to_vec()))
         };
         let find_results = |index: usize| {
-            let results =
-                mesh.get_zone_cells(zone).map(|cell| evaluator.cell_results.get(&(index, cell)).cloned());
+            let stage = self.environment.stages[index].get_state();
+            let abridge_result =
+                |result: Payload| stage.map(|stage| stage.abridge_cell_result(&result)).unwrap_or(result);
+            let results = (mesh.get_zone_cells(zone))
+                .map(|cell| Some(evaluator.cell_results.get(&(index, cell))?.clone().map(abridge_result)));
             Some((index, results.collect::<Option<_>>()?))
         };
         let stage_indexes = (0..evaluator.stages.len()).filter(|index| !self.omitted.contains(index));
+        let is_iterating = |index| {
+            evaluator.list_phases().any(|(other, phase)| other == index && phase.query.iteration.is_some())
+        };
+        let stored = Vec::from_iter(nodes.iter().filter_map(|node| evaluator.stored_values.get(node)));
+        let stored = encode_device_values(self.environment, &stored, is_iterating)
+            .map(|payload| (evaluator.stages.len(), Vec::from([Ok(payload)])));
         OutcomePart {
             zone,
             entry_tags: nodes.iter().map(|node| self.compute_tag(*node)).collect(),
             entries: nodes.iter().filter_map(find_explicit_entry).collect(),
-            results: stage_indexes.filter_map(find_results).collect(),
+            results: stage_indexes.filter_map(find_results).chain(stored).collect(),
             hosted_inputs: nodes.iter().filter_map(find_hosted_input).collect(),
         }
     }
@@ -165,7 +176,7 @@ pub(super) fn build_outcomes(
     let state = computation.regions.get(&region)?;
     (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?])
         .then_some(())?;
-    let builder = PartBuilder { mesh, computation, state, scope, omitted: &omitted };
+    let builder = PartBuilder { environment, mesh, computation, state, scope, omitted: &omitted };
     let parts = match &scope.cells {
         None => mesh.get_region_shards(region).iter().flat_map(|shard| builder.split_zone(*shard)).collect(),
         Some(cells) => {

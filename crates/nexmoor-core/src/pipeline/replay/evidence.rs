@@ -7,7 +7,8 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::stage::{Payload, StageError, Step};
-use crate::wire::{NodeSet, RoundSpeculation, UsedCycles};
+use crate::table::Table;
+use crate::wire::{NodeSet, RoundSpeculation, StateHeader, UsedCycles};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// Why an archived round is invalid.
@@ -53,6 +54,8 @@ pub struct CertifiedRound {
     pub contributor_count: u32,
     /// The value of each workflow parameter that has been set.
     pub parameters: Vec<Option<f64>>,
+    /// The state between cycles that the round has read.
+    pub state: StateHeader,
     /// The finished pre-aggregation of each stage.
     pub surveys: Vec<Option<Result<Payload, StageError>>>,
     /// The guesses of the regions, and what the root has concluded from them.
@@ -87,6 +90,8 @@ pub struct RegionContent {
     pub inputs: BTreeMap<NodeId, (Vec<f64>, u64)>,
     /// From the verified table: the neighbors that each device accuses of corrupt data, if any. Part format 1 omits them.
     pub accusations: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The verified table, if it holds the state between cycles.
+    pub table: Option<Arc<Table>>,
     /// What each iteration yielded for the region's zones, which cannot be recomputed.
     pub region_details: Vec<BTreeMap<ZoneId, Arc<Payload>>>,
     /// What the iterations yielded for the zones above the region.

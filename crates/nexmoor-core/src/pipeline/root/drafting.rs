@@ -191,7 +191,7 @@ impl Drafter {
         let mut choice = ProposalChoice {
             root_index,
             is_full_poll: plan.is_full_poll,
-            cycle: plan.cycle,
+            cycle: plan.cycle.filter(|_| !runtime.is_binding_held),
             may_keep_snapshot: context.may_keep_snapshot,
             evidence: context.evidence.clone(),
             time_s: runtime.environment.get_mesh_time().as_secs(),

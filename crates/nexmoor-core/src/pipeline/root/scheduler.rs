@@ -80,7 +80,15 @@ impl Retry {
         let list_timed_out = || decided.missing_since.iter().flat_map(|(_, nodes)| nodes.iter());
         let missing =
             header.iter().flat_map(|header| header.membership.missing.iter().chain(list_timed_out()));
-        let incomplete = BTreeSet::from_iter(missing.map(|node| environment.mesh.get_node_region(node)));
+        let mut incomplete = BTreeSet::from_iter(missing.map(|node| environment.mesh.get_node_region(node)));
+        // A leader may also withhold its region's state.
+        incomplete.extend(
+            decided
+                .extension
+                .unsaved_regions
+                .iter()
+                .filter(|_| header.is_some_and(|header| header.state.is_pending())),
+        );
         let cycle = environment.get_cycle_position().cycle;
         if self.failures.0 != cycle {
             self.failures = (cycle, BTreeSet::new());

@@ -101,7 +101,7 @@ struct Model<'a, P: Processor> {
 impl<'a, P: Processor> Model<'a, P> {
     fn start_device(&mut self, node: NodeId, input: &'a [f64]) -> Result<(), StageError> {
         let (mesh, neighbors) = (self.context.mesh, self.adapter.processor.list_peers(&self.context, node));
-        let member = Member { node, input: Some(input), upstream: Vec::new() };
+        let member = Member::new(node, Some(input));
         let device =
             Device { member: &member, neighbors: &neighbors, previous_value: None, saved_state: &[] };
         let state = self.adapter.processor.start(&self.context, &device)?;
@@ -206,6 +206,7 @@ pub(super) fn compute_forecast<P: Processor>(
     let inputs: Vec<_> = mesh.get_nodes().map(|_| generator.sample_input(&workflow.inputs)).collect();
     let parameters: Vec<_> = workflow.parameters.iter().map(|parameter| parameter.default).collect();
     let context = Context {
+        state: Default::default(),
         mesh,
         parameters: &parameters,
         contributor_count: inputs.len() as u32,

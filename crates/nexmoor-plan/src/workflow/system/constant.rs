@@ -9,11 +9,16 @@ use crate::files::{Column, DeviceIndex, FilePeriods, Row, TableReader, quote_tex
 /// The range of a row without `min_head_m` and `max_head_m`.
 pub(super) const UNLIMITED_RANGE: [f64; 2] = [f64::MIN, f64::MAX];
 
+/// The storage of each row, and its head before the first cycle.
+const TRANSIENT_COLUMNS: [&str; 2] = ["storage_m2", "initial_head_m"];
+
 /// What the file states for the rows of the matrix.
 pub(super) struct Constant {
     pub values: Vec<f64>,
     /// The minimum and the maximum head of each row, if any row has either.
     pub valid_ranges: Option<Vec<f64>>,
+    /// The columns `storage_m2` and `initial_head_m` of a transient system.
+    pub transient: Option<[Vec<f64>; 2]>,
     /// Whether the lines name only devices, in another order than nodes.csv.
     pub has_other_order: bool,
     /// By how much the linear system may differ from the model that it was imported from.
@@ -47,7 +52,8 @@ pub(super) fn read_constant(
 ) -> Result<Constant, PlanError> {
     let keys = [Column::new_name("node_id"), Column::new_number("row")];
     let [minimum, maximum] = list_range_columns();
-    let value_columns = [Column::new_number(column), minimum, maximum];
+    let [storage, initial] = TRANSIENT_COLUMNS.map(|name| Column::new_number(name).make_optional());
+    let value_columns = [Column::new_number(column), minimum, maximum, storage, initial];
     let read_table = |keys: &[Column]| reader.read_table(path, [keys, &value_columns].concat(), devices);
     let header = read_table(
         &[
@@ -69,6 +75,13 @@ pub(super) fn read_constant(
     let is_by_position = !is_by_row && wells.is_none();
     let has_other_order = is_by_position
         && !header.get_rows().flat_map(|record| record.get_device("node_id", devices)).is_sorted();
+    let is_transient = header.has_column(TRANSIENT_COLUMNS[0]);
+    if is_transient && !header.has_column(TRANSIENT_COLUMNS[1]) {
+        return Err(header.build_error(
+            "the column storage_m2 needs a column initial_head_m, with the heads before the first cycle"
+                .into(),
+        ));
+    }
     drop(header);
     let table = match is_by_row {
         true => read_table(if has_names { &keys } else { &keys[1..] })?,
@@ -100,7 +113,13 @@ pub(super) fn read_constant(
                 quote_text(name)
             )));
         }
-        let entry = (record.get_number(column)?, read_valid_range(&record)?);
+        let [storage, initial] =
+            TRANSIENT_COLUMNS.map(|name| if is_transient { record.get_number(name) } else { Ok(0.0) });
+        let (storage, initial) = (storage?, initial?);
+        if storage < 0.0 {
+            return Err(record.build_error(format!("storage_m2 is {storage}; it must be at least 0")));
+        }
+        let entry = ((record.get_number(column)?, read_valid_range(&record)?), (storage, initial));
         if let Some((_, line)) = entries[row as usize].replace((entry, record.get_line())) {
             return Err(record.build_error(match is_by_position {
                 true => {
@@ -123,11 +142,13 @@ pub(super) fn read_constant(
     };
     let entries =
         (0..).zip(entries).map(|(row, entry)| Ok(entry.ok_or_else(|| describe_missing_row(row))?.0));
-    let (values, ranges): (_, Vec<_>) = entries.collect::<Result<_, PlanError>>()?;
+    let ((values, ranges), (storage, initial)): ((_, Vec<_>), (_, _)) =
+        entries.collect::<Result<_, PlanError>>()?;
     let has_limit = ranges.iter().any(|range| *range != UNLIMITED_RANGE);
     Ok(Constant {
         values,
         valid_ranges: has_limit.then(|| ranges.into_flattened()),
+        transient: is_transient.then_some([storage, initial]),
         has_other_order,
         head_tolerance_m,
     })

@@ -90,7 +90,7 @@ fn add_file_setting(
 }
 
 impl SystemReader<'_> {
-    /// Adds the settings `wells`, `row_devices`, `constant`, `valid_ranges`, `row_ranges`, `head_tolerance_m` and `period_s`
+    /// Adds the settings `wells`, `row_devices`, `constant`, `storage`, `initial`, `valid_ranges`, `row_ranges`, `head_tolerance_m` and `period_s`
     /// to the stages of `document`.
     pub(crate) fn read_systems(
         &self,
@@ -182,12 +182,15 @@ impl SystemReader<'_> {
         }
         if let Some((name, column)) = &files.constant {
             let path = find_input_file(self.directory, name)?;
-            let Constant { values, valid_ranges, has_other_order, head_tolerance_m } =
+            let Constant { values, valid_ranges, transient, has_other_order, head_tolerance_m } =
                 read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count, periods)?;
             if is_order_assumed && has_other_order {
                 return Err(refuse_order(&format!("{name} lists the devices in another order")));
             }
             add_file_setting(spec, lines, "head_tolerance_m", head_tolerance_m.map(Setting::Number))?;
+            for (key, values) in ["storage", "initial"].into_iter().zip(transient.into_iter().flatten()) {
+                add_file_setting(spec, lines, key, Some(Setting::Vector(values.into())))?;
+            }
             spec.settings.insert("constant".into(), Setting::Vector(values.into()));
             add_file_setting(
                 spec,

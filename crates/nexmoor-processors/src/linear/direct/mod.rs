@@ -204,7 +204,7 @@ impl<T: Real> Direct<T> {
         zone: ZoneId,
     ) -> Result<Reduction, StageError> {
         if mesh.get_zone(zone).children.is_empty() {
-            let context = Context { mesh, parameters: &[], contributor_count: 0, inactive: &[], cycle: None };
+            let context = Context::for_survey(mesh);
             self.reduce_cell(&context, value_bytes, zone, &[])
         } else {
             self.reduce_zone(mesh, value_bytes, zone, &[])

@@ -23,6 +23,7 @@ use super::direct::factors::{Front, list_pivot_columns};
 use super::encoding::Magnitude;
 use super::real::Real;
 use super::solver::{LinearSolve, decode_result};
+use super::storage::STEP_ERROR_SHARE;
 use super::system::{find_region, get_zones};
 
 /// The share of the predicted smallest answer's tolerance that the rounding of the coefficients may take.
@@ -52,6 +53,11 @@ fn unwrap_value<T: DeserializeOwned>(payload: &Payload) -> Option<T> {
 }
 
 impl<T: Real> LinearSolve<T> {
+    /// Returns the factor by which rounding for the radio is finer than the answers need.
+    fn get_rounding_share(&self) -> f64 {
+        if self.system.has_storage() { STEP_ERROR_SHARE } else { 1.0 }
+    }
+
     /// Returns the fronts of `region` and the zones in it, or without one those above the regions, parents first.
     fn list_fronts(&self, mesh: &Mesh, region: Option<ZoneId>) -> Option<Vec<&Front<T>>> {
         let is_listed = |zone| find_region(mesh, zone) == region;
@@ -77,10 +83,10 @@ impl<T: Real> Speculation for LinearSolve<T> {
         context: &Context<'_>,
         guess: &Payload,
         region: ZoneId,
-        _members: &[Member<'_>],
+        members: &[Member<'_>],
         upstream: Option<&Expansion>,
     ) -> Option<(Payload, Option<Expansion>)> {
-        Some((self.condense_region(context, unwrap_value(guess)?, region, upstream?)?, None))
+        Some((self.condense_region(context, unwrap_value(guess)?, (region, members), upstream?)?, None))
     }
 
     fn conclude(
@@ -88,15 +94,21 @@ impl<T: Real> Speculation for LinearSolve<T> {
         context: &Context<'_>,
         terms: &SpeculatedTerms<'_>,
     ) -> (Conclusion, Option<Resolution>) {
-        let solved =
-            terms.upstream.and_then(|upstream| self.solve_separators(context, &terms.regions, upstream));
+        // The time steps of skipped cycles take phases.
+        let has_skipped = self
+            .system
+            .storage
+            .as_ref()
+            .is_some_and(|storage| context.count_skipped_cycles(storage.stage_index) > 0);
+        let upstream = terms.upstream.filter(|_| !has_skipped);
+        let solved = upstream.and_then(|upstream| self.solve_separators(context, &terms.regions, upstream));
         let (verdict, state) = solved.unwrap_or_else(|| {
             let next_precision =
                 terms.regions.iter().flatten().find_map(|(guess, _)| unwrap_value(guess)).flatten();
             (Verdict::Miss, State { next_precision, solution: None })
         });
         // Once the upstream stage is done, a retry condenses its exact values with the precision that is now known.
-        let is_retried = verdict == Verdict::Miss && terms.upstream.is_some() && !terms.is_retry;
+        let is_retried = verdict == Verdict::Miss && upstream.is_some() && !terms.is_retry;
         let verdict = if is_retried { Verdict::Retry(wrap_value(&state.next_precision)) } else { verdict };
         (Conclusion { verdict, state: wrap_value(&state) }, None)
     }

@@ -28,7 +28,7 @@ impl<T: Real> LinearSolve<T> {
         &self,
         context: &Context<'_>,
         precision: Precision,
-        region: ZoneId,
+        (region, members): (ZoneId, &[Member<'_>]),
         expansion: &Expansion,
     ) -> Option<Payload> {
         let (mesh, system, fronts) =
@@ -41,9 +41,11 @@ impl<T: Real> LinearSolve<T> {
         let (mut sums, mut columns, mut center) = (vec![[0.0; 3]; zeros.len()], Vec::new(), Vec::new());
         for index in 0..expansion.iter().map(Vec::len).fold(1, usize::max) {
             let (mut values, mut solution, is_slope) = (zeros.clone(), zeros.clone(), f64::from(index > 0));
-            for (node, coefficients) in nodes.iter().zip(expansion) {
-                for row in system.get_device_rows(*node) {
-                    let constant = if index == 0 { system.get_constant(*row) } else { 0.0 };
+            for (member, coefficients) in members.iter().zip(expansion) {
+                for (row, fixed) in
+                    system.get_device_rows(member.node).iter().zip(system.list_fixed_terms(member))
+                {
+                    let constant = if index == 0 { fixed } else { Bounded::default() };
                     let term = system.compute_term(
                         *row,
                         constant,
@@ -52,7 +54,7 @@ impl<T: Real> LinearSolve<T> {
                     );
                     values[*row as usize] = (term.value * system.get_row_scale(*row)).into();
                     sums[*row as usize][0] +=
-                        term.absolute_error + 4.0 * f64::EPSILON * (term.value.abs() + constant.abs());
+                        term.absolute_error + 4.0 * f64::EPSILON * (term.value.abs() + constant.value.abs());
                     sums[*row as usize][1] += is_slope * term.value.abs();
                 }
             }
@@ -88,8 +90,9 @@ impl<T: Real> LinearSolve<T> {
         let is_predictable = sum_answers(&|row| responses[row].get_magnitude() - MAX_MEAN_RESPONSE) < 0.0;
         let smallest = if is_predictable { (level.abs() - deviation) / OTHER_REGION_RATIO } else { 0.0 };
         let gain = self.direct.gains.levels[get_depth(mesh, region)][1];
-        let own_precision = (COEFFICIENT_SHARE * mesh.get_policy().tolerance * smallest / gain)
-            .max(FULL_PRECISION * get_max_magnitude(columns[0].iter().copied()));
+        let own_precision =
+            (COEFFICIENT_SHARE * self.get_rounding_share() * mesh.get_policy().tolerance * smallest / gain)
+                .max(FULL_PRECISION * get_max_magnitude(columns[0].iter().copied()));
         let bounds = Bounds { input_error, input_change, largest_value, deviation, boundary_error: 0.0 };
         CondensedRegion { columns, level, bounds }
             .encode_payload(precision.map_or(own_precision, Magnitude::to_value))

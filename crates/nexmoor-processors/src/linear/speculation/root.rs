@@ -118,7 +118,7 @@ impl<T: Real> LinearSolve<T> {
         let (mut solution, mut correction_error, mut correction) = (values.clone(), 0.0_f64, 0.0_f64);
         for (node, value) in &upstream.corrections {
             for row in system.get_device_rows(*node) {
-                let term = system.compute_term(*row, 0.0, scale, *value);
+                let term = system.compute_term(*row, Default::default(), scale, *value);
                 values[*row as usize] = (term.value * system.get_row_scale(*row)).into();
                 correction_error = correction_error.max(term.absolute_error);
                 correction = correction.max(term.value.abs());
@@ -164,12 +164,13 @@ impl<T: Real> LinearSolve<T> {
         let (tolerance, rounding_limit) = (mesh.get_policy().tolerance, ROUNDING_LIMIT * largest);
         // By the next round, the answers may move by as much as they differ.
         let next_error =
-            (COEFFICIENT_SHARE * tolerance * (2.0 * smallest - largest)).max(rounding_limit / 2.0);
+            (COEFFICIENT_SHARE * self.get_rounding_share() * tolerance * (2.0 * smallest - largest))
+                .max(rounding_limit / 2.0);
         let next_precision = next_error / propagate_error(&|_| ROUNDED_COLUMN_COUNT);
         let mut state = State { next_precision: Some(Magnitude::round_down(next_precision)), solution: None };
         let budget = tolerance * (smallest - solve_error);
         let max_error = if solve_error <= SOLVE_SHARE * budget {
-            SEPARATOR_SHARE * budget
+            SEPARATOR_SHARE * self.get_rounding_share() * budget
         } else if boundary_error <= rounding_limit
             && solve_error <= FLOOR_SHARE * tolerance * RELATIVE_FLOOR * largest
         {

@@ -111,6 +111,10 @@ impl Algorithm for DiagnosedAllocation {
         self.speculation.as_deref()
     }
 
+    fn get_previous_range(&self, stage_index: usize) -> [f64; 2] {
+        self.problem.find_previous_range(stage_index).unwrap_or([f64::MIN, f64::MAX])
+    }
+
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
         self.method.begin(context, survey)
     }

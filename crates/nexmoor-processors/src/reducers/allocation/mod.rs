@@ -9,6 +9,7 @@ mod bracket;
 mod breakpoints;
 mod caps;
 mod cost;
+mod curtailment;
 mod grid;
 mod groups;
 mod infeasibility;

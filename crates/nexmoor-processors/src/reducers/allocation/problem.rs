@@ -3,8 +3,9 @@
 use alloc::format;
 
 use nexmoor_core::Reason;
-use nexmoor_core::stage::{Context, Member, Operand, SettingError, Settings, StageError};
+use nexmoor_core::stage::{Bounded, Context, Member, Operand, SettingError, Settings, StageError};
 
+use super::curtailment::Curtailment;
 use super::groups::GroupTree;
 use crate::reducers::Ball;
 
@@ -49,6 +50,7 @@ pub(super) struct Problem {
     weight: Operand,
     minimum: Operand,
     maximum: Operand,
+    curtailment: Option<Curtailment>,
 }
 
 fn read_level_rule(settings: &mut Settings<'_>, level: Operand) -> Result<LevelRule, SettingError> {
@@ -83,8 +85,23 @@ impl Problem {
             (None, Some(level)) => Demand::FromLevel(read_level_rule(&mut settings, level)?),
             (demand, None) => Demand::Direct(demand.unwrap_or_else(|| maximum.clone())),
         };
+        let curtailment = Curtailment::from_settings(&mut settings)?;
         settings.refuse_unknown_keys()?;
-        Ok(Self { tree, demand, weight, minimum, maximum })
+        Ok(Self { tree, demand, weight, minimum, maximum, curtailment })
+    }
+
+    /// Returns the range of the values of the stage at `stage_index` that a claim depends on, if only the curtailment reads those.
+    pub(super) fn find_previous_range(&self, stage_index: usize) -> Option<[f64; 2]> {
+        let has_reference = matches!(&self.demand, Demand::FromLevel(rule) if rule.reference.has_previous());
+        (!has_reference && !self.list_operands().into_iter().any(Operand::has_previous)).then_some(())?;
+        self.curtailment.as_ref()?.find_range(stage_index)
+    }
+
+    /// Returns the minimum and the maximum of `member`, after any curtailment.
+    fn read_range(&self, member: &Member<'_>) -> Result<[Bounded; 2], StageError> {
+        let factor = self.curtailment.as_ref().map_or(1.0, |curtailment| curtailment.compute_factor(member));
+        let limits = [self.minimum.read_scalar(member)?, self.maximum.read_scalar(member)?];
+        Ok(limits.map(|limit| Bounded { value: factor * limit.value, ..limit }))
     }
 
     /// Returns this round's cap of `group`. That of the root group is the quota.
@@ -113,8 +130,7 @@ impl Problem {
         member: &Member<'_>,
     ) -> Result<Claim, StageError> {
         let weight = Ball::from(self.weight.read_scalar(member)?);
-        let minimum = Ball::from(self.minimum.read_scalar(member)?);
-        let maximum = Ball::from(self.maximum.read_scalar(member)?);
+        let [minimum, maximum] = self.read_range(member)?.map(Ball::from);
         if !weight.is_positive() {
             let message = format!("weight is {}; expected above 0", weight.get_value());
             return Err(StageError::new(Reason::ProcessorError, message));
@@ -156,9 +172,9 @@ impl Problem {
         member: &Member<'_>,
     ) -> Result<Operands, StageError> {
         self.read_limits(context, member)?;
-        let [weight, minimum, maximum, last] =
-            self.list_operands().map(|operand| operand.read_scalar(member));
-        Ok([weight?, minimum?, maximum?, last?].map(|element| element.value))
+        let ([weight, .., last], [minimum, maximum]) = (self.list_operands(), self.read_range(member)?);
+        Ok([weight.read_scalar(member)?, minimum, maximum, last.read_scalar(member)?]
+            .map(|element| element.value))
     }
 
     /// Returns what [`Self::read_claim`] returns for a device with `operands` and `reference`.
@@ -175,8 +191,13 @@ impl Problem {
 
     /// Returns the smallest and the largest valid value of each operand.
     fn list_operand_limits(&self) -> [(f64, f64); 4] {
-        self.list_operands()
-            .map(|operand| operand.get_limits().map_or((f64::MIN, f64::MAX), |limits| limits[0]))
+        let mut limits = self
+            .list_operands()
+            .map(|operand| operand.get_limits().map_or((f64::MIN, f64::MAX), |limits| limits[0]));
+        for (low, high) in limits[1..=2].iter_mut().filter(|_| self.curtailment.is_some()) {
+            (*low, *high) = (low.min(0.0), high.max(0.0));
+        }
+        limits
     }
 
     /// Returns whether a valid input can have `operands`.

@@ -10,6 +10,7 @@ mod faults;
 mod lineage;
 mod log_migration;
 mod schedule;
+mod state;
 mod upgrade;
 mod votes;
 

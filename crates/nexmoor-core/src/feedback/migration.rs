@@ -1,0 +1,97 @@
+//! Derives a region's first state under a new manifest. It is a pure function, so every signer gets the same bits.
+//!
+//! Invariant: an element gets its initial value only if the operator has reset its stage, or if no earlier table has had it.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use super::initial::create_series;
+use super::{RegionState, Series};
+use crate::environment::Environment;
+use crate::manifest::StateHistory;
+use crate::wire::StateStatus;
+use crate::{Round, ZoneId};
+
+/// The states of the earlier log, each of which includes its last binding round.
+pub(crate) enum StateSources<'a> {
+    /// Some table is lost, or may lack a binding round.
+    Lost,
+    /// The state of the region that has had the same devices and elements, unless its table has had none.
+    SameRegion(Option<&'a RegionState>),
+    /// The state of every table that has had one.
+    AllRegions(Vec<&'a RegionState>),
+}
+
+/// Moves the elements of `earlier` to the devices of `series` that hold their keys now.
+fn move_elements(
+    environment: &Environment,
+    (stage_index, region): (usize, ZoneId),
+    earlier: &[&Series],
+    series: &mut Series,
+) {
+    let (mesh, stage) = (&*environment.mesh, environment.stages[stage_index].get_state());
+    let additive = stage.filter(|stage| stage.is_additive());
+    let mut values = BTreeMap::<u64, f64>::new();
+    for (key, value) in earlier.iter().flat_map(|series| &series.devices).flatten() {
+        let sum = values.get(key).filter(|_| additive.is_some()).map_or(*value, |sum| sum + value);
+        values.insert(*key, sum);
+    }
+    // The first device of the mesh that holds a key takes the whole sum.
+    let (mut keys, mut holders) = (BTreeSet::new(), BTreeSet::new());
+    for (stage, node) in
+        additive.into_iter().flat_map(|stage| mesh.get_nodes().map(move |node| (stage, node)))
+    {
+        let elements = stage.list_elements(mesh, node).into_iter();
+        holders
+            .extend(elements.filter(|element| keys.insert(element.key)).map(|element| (node, element.key)));
+    }
+    for (node, elements) in mesh.get_zone_nodes(region).iter().zip(&mut series.devices) {
+        // A stage's value may have another length than its initial one.
+        if let (None, Some((first_key, _))) =
+            (stage, elements.first().filter(|(key, _)| values.contains_key(key)))
+        {
+            let keys = (0..).map(|index| first_key.wrapping_add(index));
+            *elements = keys.map_while(|key| Some((key, *values.get(&key)?))).collect();
+        }
+        for (key, value) in elements.iter_mut().filter(|(key, _)| values.contains_key(key)) {
+            *value = if additive.is_none() || holders.contains(&(*node, *key)) { values[key] } else { 0.0 };
+        }
+    }
+}
+
+/// Returns the state of the first table of `region`, or `None` if the workflow has no state.
+pub(crate) fn derive_state(
+    environment: &Environment,
+    region: ZoneId,
+    sources: &StateSources<'_>,
+) -> Option<RegionState> {
+    let manifest = environment.mesh.get_manifest();
+    let derive_series = |(stage_index, history): (usize, StateHistory)| {
+        let (spec, mut series) =
+            (&manifest.workflow.stages[stage_index], create_series(environment, stage_index, region));
+        let lost = Series::new(spec, StateStatus::Lost, Vec::new());
+        let states = match sources {
+            _ if history.first_manifest == manifest.version => return series,
+            StateSources::Lost => return lost,
+            StateSources::SameRegion(state) => state.as_slice(),
+            StateSources::AllRegions(states) => states,
+        };
+        let earlier = Vec::from_iter(states.iter().filter_map(|state| state.find_series(spec)));
+        if states.iter().any(|state| state.series.is_empty())
+            || earlier.iter().any(|series| series.status == StateStatus::Lost)
+        {
+            return lost;
+        }
+        if let (StateSources::SameRegion(_), Some(same)) = (sources, earlier.first()) {
+            return Series::clone(same);
+        }
+        move_elements(environment, (stage_index, region), &earlier, &mut series);
+        let mut statuses = earlier.iter().map(|series| series.status);
+        Series {
+            status: statuses.find(|status| *status != StateStatus::Initial).unwrap_or_default(),
+            ..series
+        }
+    };
+    let series = Vec::from_iter(manifest.workflow.list_state_histories().map(derive_series));
+    (!series.is_empty()).then_some(RegionState { round: Round(0), series })
+}

@@ -1,0 +1,134 @@
+//! Computes the state that follows a finished binding round. Site members and the ledger run the same code.
+
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::evaluator::Evaluator;
+use crate::environment::Environment;
+use crate::feedback::{Elements, RegionState, Series, label_values};
+use crate::stage::{FinishedDevice, Payload, StageError, Stateful};
+use crate::wire::{StageState, StateStatus};
+use crate::{NodeId, Reason, Round, ZoneId};
+
+/// One region in a binding round. No stage but the omitted ones may be running, and the cell results must be held.
+pub(super) struct FinishedRegion<'a> {
+    pub environment: &'a Environment,
+    pub evaluator: &'a Evaluator,
+    pub region: ZoneId,
+    /// Returns the input of a device that the round counts.
+    pub get_input: &'a dyn Fn(NodeId) -> Option<&'a [f64]>,
+    /// The indexes of the stages whose iterations the log has given up on, and of those that read one.
+    pub omitted: BTreeSet<usize>,
+}
+
+/// Returns the indexes of the stages for which `has_iteration` holds, and of those that read one.
+pub(super) fn list_omitted_stages(
+    environment: &Environment,
+    has_iteration: impl Fn(usize) -> bool,
+) -> BTreeSet<usize> {
+    let mut indexes = BTreeSet::new();
+    for (index, stage) in environment.mesh.get_manifest().workflow.stages.iter().enumerate() {
+        if has_iteration(index) || stage.get_upstream_indexes().any(|upstream| indexes.contains(&upstream)) {
+            indexes.insert(index);
+        }
+    }
+    indexes
+}
+
+impl Evaluator {
+    /// Makes `state`, which the round reads in `region`, known to the stages.
+    pub(super) fn insert_state(
+        &mut self,
+        environment: &Environment,
+        region: ZoneId,
+        state: Arc<RegionState>,
+    ) {
+        let nodes = environment.mesh.get_zone_nodes(region).iter().copied();
+        self.stored_values.extend(nodes.zip(state.list_device_values(environment, region)));
+        self.region_states.insert(region, state);
+    }
+}
+
+impl FinishedRegion<'_> {
+    /// Returns the values of the elements of `node` after the round.
+    fn compute_elements(
+        &self,
+        (stage_index, stage): (usize, &dyn Stateful),
+        node: NodeId,
+    ) -> Option<Vec<f64>> {
+        let (Self { environment, evaluator, omitted, .. }, input) = (self, (self.get_input)(node));
+        let (mesh, no_details) = (&*environment.mesh, Ok(Payload::default()));
+        let mut upstream = mesh.get_manifest().workflow.stages[stage_index].get_upstream_indexes();
+        upstream.all(|index| !omitted.contains(&index)).then_some(())?;
+        let (context, member) = (
+            evaluator.get_context(mesh),
+            &evaluator.build_member(environment, stage_index, node, input).ok()?,
+        );
+        if omitted.contains(&stage_index) {
+            return stage.defer_round(&context, member).ok();
+        }
+        let StageState::Done(result) = &evaluator.stages[stage_index] else { return None };
+        let cell_result =
+            evaluator.cell_results.get(&(stage_index, mesh.get_cell(node))).unwrap_or(&no_details);
+        let evaluate_stage = &|index| match omitted.contains(&index) {
+            true => Err(StageError::new(Reason::InProgress, "the stage's iteration has not finished")),
+            false => evaluator.evaluate_stage(environment, index, node, input),
+        };
+        let device =
+            FinishedDevice { member, result, cell_result: cell_result.as_ref().ok()?, evaluate_stage };
+        stage.compute_elements(&context, &device).ok()
+    }
+
+    /// Returns the elements of `node` that follow the `held` ones, or `None` if they are lost.
+    fn advance_device(&self, stage_index: usize, node: NodeId, held: Option<&Elements>) -> Option<Elements> {
+        let (environment, mesh) = (self.environment, &*self.environment.mesh);
+        if let Some(stage) = environment.stages[stage_index].get_state() {
+            let (keys, values) =
+                (held?.iter().map(|(key, _)| *key), self.compute_elements((stage_index, stage), node)?);
+            return (values.len() == keys.len() && values.iter().all(|value| value.is_finite()))
+                .then(|| keys.zip(values).collect());
+        }
+        // A device without a settled value keeps its last one.
+        let estimate =
+            self.evaluator.evaluate_stage(environment, stage_index, node, (self.get_input)(node)).ok();
+        let settled = estimate.filter(|estimate| {
+            estimate.relative_error <= mesh.get_policy().tolerance
+                && !estimate.values.is_empty()
+                && super::evaluator::is_trusted(environment, stage_index)
+        });
+        settled.map(|estimate| label_values(mesh, node, &estimate.values)).or(held.cloned())
+    }
+
+    /// Returns the state of the stage at `stage_index` after the round, or `None` if it is lost.
+    fn advance_series(&self, stage_index: usize) -> Option<Series> {
+        let Self { environment, evaluator, region, .. } = self;
+        let (spec, cycle) =
+            (&environment.mesh.get_manifest().workflow.stages[stage_index], evaluator.header.binding_cycle?);
+        let is_lost = evaluator.header.state.statuses.get(stage_index) == Some(&StateStatus::Lost);
+        let held = evaluator.region_states.get(region)?.find_series(spec).filter(|_| !is_lost);
+        let (is_omitted, has_elements) =
+            (self.omitted.contains(&stage_index), environment.stages[stage_index].get_state().is_some());
+        let cycle = match &evaluator.stages[stage_index] {
+            _ if is_omitted && has_elements => held?.status.get_cycle().unwrap_or(cycle.saturating_sub(1)),
+            StageState::Done(_) if !is_omitted => cycle,
+            StageState::Failed(_) if has_elements => return None,
+            _ => return held.cloned(),
+        };
+        let nodes = environment.mesh.get_zone_nodes(*region).iter().enumerate();
+        let devices = nodes.map(|(position, node)| {
+            self.advance_device(stage_index, *node, held.and_then(|series| series.devices.get(position)))
+        });
+        Some(Series::new(spec, StateStatus::After(cycle), devices.collect::<Option<_>>()?))
+    }
+
+    /// Returns the state that includes the round, under the id `round`.
+    pub fn compute_next_state(&self, round: Round) -> RegionState {
+        let workflow = &self.environment.mesh.get_manifest().workflow;
+        let series = workflow.list_state_histories().map(|(index, _)| {
+            self.advance_series(index)
+                .unwrap_or_else(|| Series::new(&workflow.stages[index], StateStatus::Lost, Vec::new()))
+        });
+        RegionState { round, series: series.collect() }
+    }
+}

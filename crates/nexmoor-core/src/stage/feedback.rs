@@ -1,0 +1,129 @@
+//! What a stage keeps from one binding round to the next, and how stages read it.
+//!
+//! The runtime stores the values with the regions' tables. `docs/internals/state.md` has the rules.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::{Context, Estimate, Member, Payload, StageError};
+use crate::wire::StateStatus;
+use crate::{Mesh, NodeId};
+
+/// One stage's stored values at one device.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct StageValues {
+    /// What an operand `previous.STAGE` reads. It is empty if the value is lost.
+    pub previous: Vec<f64>,
+    /// The elements of a [`Stateful`] stage. A device itself holds them only while that stage iterates, and without
+    /// trailing zeros.
+    pub elements: Vec<f64>,
+}
+
+/// The stored values of one device.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct StoredValues(Option<Arc<[StageValues]>>);
+
+impl From<Vec<StageValues>> for StoredValues {
+    /// Takes the values of each stage, by its index in the workflow.
+    fn from(stages: Vec<StageValues>) -> Self {
+        Self(Some(stages.into()))
+    }
+}
+
+impl StoredValues {
+    /// Returns [`StageValues::previous`] of the stage at `stage_index`.
+    pub fn get_previous(&self, stage_index: usize) -> &[f64] {
+        self.find_stage(stage_index).map_or(&[], |stage| &stage.previous)
+    }
+
+    /// Returns [`StageValues::elements`] of the stage at `stage_index`.
+    pub fn get_elements(&self, stage_index: usize) -> &[f64] {
+        self.find_stage(stage_index).map_or(&[], |stage| &stage.elements)
+    }
+
+    fn find_stage(&self, stage_index: usize) -> Option<&StageValues> {
+        self.0.as_ref()?.get(stage_index)
+    }
+}
+
+/// The mesh-wide facts of a round that concern stored state. Both lists have one element for each stage, or none.
+#[derive(Clone, Copy, Default)]
+pub struct StateFacts<'a> {
+    /// The state that the round reads.
+    pub statuses: &'a [StateStatus],
+    /// The finished pre-aggregations. Only committee members hold them, so `evaluate` must not read them.
+    pub surveys: &'a [Option<Result<Payload, StageError>>],
+}
+
+impl Context<'_> {
+    /// Returns the cycle whose binding round last changed the state of the stage at `stage_index`.
+    pub fn get_state_cycle(&self, stage_index: usize) -> Option<u64> {
+        self.state.statuses.get(stage_index)?.get_cycle()
+    }
+
+    /// Returns the number of cycles between [`Self::get_state_cycle`] and this round's, in which the stage had no result.
+    pub fn count_skipped_cycles(&self, stage_index: usize) -> u64 {
+        let cycles = self.cycle.zip(self.get_state_cycle(stage_index));
+        cycles.map_or(0, |(cycle, state_cycle)| cycle.saturating_sub(state_cycle).saturating_sub(1))
+    }
+}
+
+/// One number of a [`Stateful`] stage.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct StateElement {
+    /// What the number belongs to, such as a matrix row. A new manifest may move it to any device.
+    pub key: u64,
+    /// Its value before the first binding round.
+    pub initial: f64,
+}
+
+/// One device in a finished binding round.
+pub struct FinishedDevice<'a> {
+    /// The device, with the state that the round has read.
+    pub member: &'a Member<'a>,
+    /// The stage's result.
+    pub result: &'a Payload,
+    /// The stage's result for the device's cell.
+    pub cell_result: &'a Payload,
+    /// Returns the device's value of the stage with an index in the workflow, which may follow this stage. The error
+    /// has [`Reason::InProgress`](crate::Reason::InProgress) if that value may exist and is unknown.
+    pub evaluate_stage: &'a dyn Fn(usize) -> Result<Estimate, StageError>,
+}
+
+/// The state of a stage that is not just its last value. Every method must be a pure function.
+///
+/// If the stage fails in a binding round, its state is lost. If it only waits for a failed upstream stage, that cycle
+/// counts as skipped.
+pub trait Stateful: Send + Sync {
+    /// Returns the elements that `node` holds.
+    fn list_elements(&self, mesh: &Mesh, node: NodeId) -> Vec<StateElement>;
+
+    /// Returns whether several devices may hold one key, and only the sum of their elements has a meaning. A new manifest
+    /// then keeps that sum, whichever devices it retires.
+    fn is_additive(&self) -> bool {
+        false
+    }
+
+    /// Returns the elements of a device after a binding round.
+    fn compute_elements(
+        &self,
+        context: &Context<'_>,
+        device: &FinishedDevice<'_>,
+    ) -> Result<Vec<f64>, StageError>;
+
+    /// Returns the elements of `member` after a binding round in which this stage's iteration has not finished. That cycle
+    /// counts as skipped, so the elements must retain its upstream values. By default the state is lost.
+    fn defer_round(&self, _context: &Context<'_>, _member: &Member<'_>) -> Result<Vec<f64>, StageError> {
+        Err("the stage cannot defer a round".into())
+    }
+
+    /// Returns what `previous.STAGE` reads at `node`, which holds `elements`.
+    fn select_previous(&self, _node: NodeId, elements: &[f64]) -> Vec<f64> {
+        elements.into()
+    }
+
+    /// Returns `cell_result` without what only [`Self::compute_elements`] reads. The devices get that.
+    fn abridge_cell_result(&self, cell_result: &Payload) -> Payload {
+        cell_result.clone()
+    }
+}

@@ -1,0 +1,117 @@
+//! What summaries and headers state about the stored state. A workflow without any adds no byte.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ExtendedOption, Membership, ParameterState, RoundHeader, Summary, SuspensionState};
+use crate::Round;
+use crate::crypto::{Digest, decode_value};
+
+/// The state of one stage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateStatus {
+    /// The stage has no state, or no binding round has changed its initial one.
+    #[default]
+    Initial,
+    /// The binding round of this cycle has last changed it.
+    After(u64),
+    /// Some region's table does not include the latest binding round yet.
+    Pending,
+    /// No table has it.
+    Lost,
+}
+
+impl StateStatus {
+    /// Returns the cycle of [`Self::After`].
+    pub fn get_cycle(self) -> Option<u64> {
+        if let Self::After(cycle) = self { Some(cycle) } else { None }
+    }
+}
+
+/// The state that a table holds, or that a round reads.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StateHeader {
+    /// Its id: the latest binding round that it includes, or 0 if none of this log.
+    pub round: Round,
+    /// If set, the state includes this binding round without its iterations, and `round` has decided that.
+    pub abandoned_round: Option<Round>,
+    /// The status of each stage. It is empty if no stage has state.
+    pub statuses: Vec<StateStatus>,
+}
+
+impl StateHeader {
+    /// Returns whether the state lacks a binding round, so that the round binds no cycle.
+    pub fn is_pending(&self) -> bool {
+        self.statuses.contains(&StateStatus::Pending)
+    }
+}
+
+impl Summary {
+    /// Returns the newest state in the table. It follows the pre-aggregations of the workflow's `stage_count` stages.
+    pub(crate) fn find_state_header(&self, stage_count: usize) -> Option<StateHeader> {
+        decode_value(&self.surveys.get(stage_count)?.as_ref()?.as_ref().ok()?.bytes)
+    }
+}
+
+impl RoundHeader {
+    /// Returns the [`StateHeader::round`] of the state that every later input snapshot must read.
+    pub fn get_next_state_round(&self) -> Round {
+        if self.binding_cycle.is_some() { self.round } else { self.state.round }
+    }
+
+    /// Returns the latest binding round of this log, if a workflow with state has had one.
+    pub(crate) fn get_state_source(&self) -> Round {
+        self.state
+            .abandoned_round
+            .filter(|_| self.binding_cycle.is_none())
+            .unwrap_or(self.get_next_state_round())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct EncodedHeader {
+    round: Round,
+    binding_cycle: Option<u64>,
+    previous_binding_cycle: ExtendedOption<u64, StateHeader>,
+    configuration_round: Round,
+    inputs_fixed_s: u64,
+    inputs: Digest,
+    membership: Membership,
+    parameters: Vec<ParameterState>,
+    suspension: SuspensionState,
+}
+
+impl From<RoundHeader> for EncodedHeader {
+    fn from(header: RoundHeader) -> Self {
+        Self {
+            round: header.round,
+            binding_cycle: header.binding_cycle,
+            previous_binding_cycle: ExtendedOption::new(header.previous_binding_cycle, header.state),
+            configuration_round: header.configuration_round,
+            inputs_fixed_s: header.inputs_fixed_s,
+            inputs: header.inputs,
+            membership: header.membership,
+            parameters: header.parameters,
+            suspension: header.suspension,
+        }
+    }
+}
+
+impl From<EncodedHeader> for RoundHeader {
+    fn from(encoded: EncodedHeader) -> Self {
+        let (previous_binding_cycle, state) = encoded.previous_binding_cycle.into_parts();
+        Self {
+            round: encoded.round,
+            binding_cycle: encoded.binding_cycle,
+            previous_binding_cycle,
+            configuration_round: encoded.configuration_round,
+            inputs_fixed_s: encoded.inputs_fixed_s,
+            inputs: encoded.inputs,
+            membership: encoded.membership,
+            parameters: encoded.parameters,
+            suspension: encoded.suspension,
+            state,
+        }
+    }
+}
