@@ -1,0 +1,312 @@
+//! The state machine that copies releases and activations between neighbors, and tells when to switch.
+//!
+//! A device advertises its holdings to each neighbor that may lack something, and pulls what it lacks one frame at a time.
+//! Invariants: frames are not authenticated, so only verified objects change the store. The channel keeps to a share of
+//! the airtime whatever arrives, and a device without a release sends only replies.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::message::{DATA_OVERHEAD_BYTES, Holdings, Message, Object, Request};
+use crate::release::BLOCK_BYTES;
+use crate::schedule::Phase;
+use crate::signed::{decode_value, encode_value};
+use crate::{ReleaseError, Schedule, Store};
+
+/// The share of the airtime for the blocks of an undecided release, for which nobody waits.
+const STAGING_AIRTIME_SHARE: f64 = 0.05;
+/// The share for all other frames.
+const URGENT_AIRTIME_SHARE: f64 = 0.25;
+/// The most of a legal duty cycle that the channel takes.
+const DUTY_CYCLE_SHARE: f64 = 0.25;
+const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_ATTEMPT_COUNT: u32 = 8;
+
+/// What the channel needs of the radio.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Radio {
+    /// The largest frame.
+    pub max_frame_bytes: u16,
+    /// The bytes that the radio adds to each frame.
+    pub frame_overhead_bytes: u16,
+    /// The airtime of one byte.
+    pub byte_airtime: Duration,
+    /// The share of time in which a device may transmit.
+    pub duty_cycle: f64,
+}
+
+impl Radio {
+    /// Returns the pause after a frame of `byte_count` bytes that keeps the channel to `share` of the airtime.
+    fn compute_frame_interval(&self, byte_count: usize, share: f64) -> Duration {
+        let airtime = self.byte_airtime * (byte_count as u32 + u32::from(self.frame_overhead_bytes));
+        airtime.div_f64(share.min(self.duty_cycle * DUTY_CYCLE_SHARE))
+    }
+
+    /// Returns the first wait for a reply, in which the neighbor can serve three others.
+    fn compute_timeout(&self) -> Duration {
+        (4 * self.compute_frame_interval(self.max_frame_bytes.into(), STAGING_AIRTIME_SHARE)).max(MIN_TIMEOUT)
+    }
+
+    fn get_max_content_bytes(&self) -> u16 {
+        self.max_frame_bytes.saturating_sub(DATA_OVERHEAD_BYTES as u16).max(1)
+    }
+}
+
+/// What the channel needs of the mesh.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Environment {
+    /// The radio neighbors.
+    pub neighbors: Vec<u32>,
+    /// The radio.
+    pub radio: Radio,
+    /// The cycles.
+    pub schedule: Schedule,
+    /// Whether this device takes part in rounds, so that a switch at the wrong time could cost its cycle.
+    pub is_in_service: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Its latest advertisement.
+    holdings: Option<Holdings>,
+    /// When it was last sent an advertisement that expects a reply, and how many of those it has had since a change.
+    advertisements: Option<(Instant, u32)>,
+    is_reply_due: bool,
+    /// Its latest unanswered request.
+    request: Option<Request>,
+    /// When it last failed to deliver an object.
+    failure_time: Option<Instant>,
+}
+
+struct Transfer {
+    source: u32,
+    object: Object,
+    content: Vec<u8>,
+    attempt_count: u32,
+    request_time: Instant,
+}
+
+/// One device's end of the channel.
+pub struct Channel {
+    /// The releases. The channel notices changes by itself.
+    pub store: Store,
+    environment: Environment,
+    peers: BTreeMap<u32, Peer>,
+    /// The holdings for which the peers' `advertisements` count.
+    advertised: Holdings,
+    transfer: Option<Transfer>,
+    sequence: u8,
+    /// The latest source and the latest served neighbor. Neighbors take turns in both roles.
+    last_source: u32,
+    last_served: u32,
+    next_send_time: Instant,
+}
+
+impl Channel {
+    /// Starts the channel.
+    pub fn new(store: Store, environment: Environment, now: Instant) -> Self {
+        let peers = environment.neighbors.iter().map(|neighbor| (*neighbor, Peer::default())).collect();
+        let advertised = store.get_holdings();
+        let (transfer, sequence, last_source, last_served) = (None, 0, 0, 0);
+        Self { store, environment, peers, advertised, transfer, sequence, last_source, last_served, next_send_time: now }
+    }
+
+    /// Replaces the environment.
+    pub fn set_environment(&mut self, environment: Environment) {
+        if environment.neighbors != self.environment.neighbors {
+            self.peers = environment.neighbors.iter().map(|neighbor| (*neighbor, Peer::default())).collect();
+            self.transfer = None;
+        }
+        self.environment = environment;
+    }
+
+    /// Notes that `neighbor` tries to connect its link. It has restarted, perhaps without its releases.
+    pub fn handle_restart(&mut self, now: Instant, neighbor: u32) {
+        let timeout = self.environment.radio.compute_timeout();
+        if let Some(peer) = self.peers.get_mut(&neighbor)
+            && peer.advertisements.is_none_or(|(time, _)| now >= time + 4 * timeout)
+        {
+            (peer.holdings, peer.advertisements) = (None, None);
+        }
+    }
+
+    /// Handles a frame from `neighbor`.
+    pub fn handle_frame(&mut self, now: Instant, neighbor: u32, frame: &[u8]) {
+        let Some((peer, message)) = self.peers.get_mut(&neighbor).zip(Message::from_frame(frame)) else { return };
+        match message {
+            Message::Advertisement { holdings, expects_reply } => {
+                if peer.holdings.replace(holdings) != Some(holdings) {
+                    peer.advertisements = peer.advertisements.map(|(time, _)| (time, 1));
+                }
+                peer.is_reply_due |= expects_reply;
+            }
+            Message::Request(request) => peer.request = Some(request),
+            Message::Data { sequence, content } if sequence == self.sequence => {
+                self.handle_data(now, neighbor, content);
+            }
+            Message::Data { .. } => {}
+        }
+    }
+
+    fn handle_data(&mut self, now: Instant, neighbor: u32, content: Vec<u8>) {
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.source == neighbor) else { return };
+        let is_last = content.len() != usize::from(self.environment.radio.get_max_content_bytes());
+        transfer.content.extend(content);
+        (transfer.attempt_count, transfer.request_time, self.sequence) = (0, now, self.sequence.wrapping_add(1));
+        if !is_last && transfer.content.len() < BLOCK_BYTES {
+            return;
+        }
+        let (holdings, content) = (self.store.get_holdings(), &transfer.content);
+        let result = match transfer.object {
+            Object::Block(id, _) => self.store.append_block(id, content),
+            Object::Metadata(_) => (decode_value(content).ok_or(ReleaseError::Damaged(0)))
+                .and_then(|metadata| self.store.merge_metadata(metadata)),
+        };
+        if let Err(ReleaseError::Io(error)) = result {
+            tracing::warn!(%error, "a release cannot be written");
+        }
+        self.end_transfer(now, self.store.get_holdings() != holdings);
+    }
+
+    fn end_transfer(&mut self, now: Instant, has_progress: bool) {
+        let source = self.transfer.take().and_then(|transfer| self.peers.get_mut(&transfer.source));
+        if let Some(peer) = source.filter(|_| !has_progress) {
+            (peer.holdings, peer.failure_time) = (None, Some(now));
+        }
+        self.sequence = self.sequence.wrapping_add(1);
+    }
+
+    /// Returns the peers, starting after `last`.
+    fn list_peers_after(&self, last: u32) -> impl Iterator<Item = (u32, &Peer)> {
+        let peers = self.peers.range(last + 1..).chain(self.peers.range(..=last));
+        peers.map(|(neighbor, peer)| (*neighbor, peer))
+    }
+
+    /// Returns each peer that has an object to fetch, with the earliest time for that.
+    fn list_sources(&self, now: Instant) -> impl Iterator<Item = (Instant, u32, Object)> {
+        let (holdings, timeout) = (self.store.get_holdings(), self.environment.radio.compute_timeout());
+        self.list_peers_after(self.last_source).filter_map(move |(neighbor, peer)| {
+            let time = peer.failure_time.map_or(now, |time| now.max(time + MAX_ATTEMPT_COUNT * timeout));
+            Some((time, neighbor, holdings.find_missing_object(&peer.holdings?)?))
+        })
+    }
+
+    /// Returns when `peer` needs an advertisement. The interval doubles, up to a quarter of the period.
+    fn find_advertisement_time(&self, now: Instant, peer: &Peer) -> Option<Instant> {
+        let theirs = peer.holdings.unwrap_or_default();
+        let is_behind = theirs.find_missing_object(&self.advertised).is_some()
+            || (theirs.is_preceded_by(&self.advertised) && !theirs.is_running_decided);
+        let Environment { radio, schedule, .. } = &self.environment;
+        let compute_interval = |count: u32| (radio.compute_timeout() * (1 << count.min(16))).min(schedule.period / 4);
+        is_behind.then(|| peer.advertisements.map_or(now, |(time, count)| time + compute_interval(count)))
+    }
+
+    /// Advertises a change at once, unless it is only a further block.
+    fn observe_holdings(&mut self) {
+        let holdings = self.store.get_holdings();
+        let get_key = |holdings: &Holdings| {
+            ([holdings.decided, holdings.staged].map(|progress| progress.map(|progress| progress.id)), holdings.votes)
+        };
+        if get_key(&holdings) != get_key(&self.advertised) {
+            self.peers.values_mut().for_each(|peer| peer.advertisements = None);
+        }
+        self.advertised = holdings;
+    }
+
+    fn poll_advertisement(&mut self, now: Instant) -> Option<(u32, Message)> {
+        let is_due = |peer: &Peer| self.find_advertisement_time(now, peer).is_some_and(|time| time <= now);
+        let (neighbor, expects_reply) =
+            self.peers.iter().find(|(_, peer)| is_due(peer)).map(|(neighbor, _)| (*neighbor, true))?;
+        let peer = self.peers.get_mut(&neighbor)?;
+        peer.advertisements = Some((now, peer.advertisements.map_or(1, |(_, count)| count.saturating_add(1))));
+        peer.is_reply_due = false;
+        Some((neighbor, Message::Advertisement { holdings: self.advertised, expects_reply }))
+    }
+
+    fn poll_request(&mut self, now: Instant) -> Option<(u32, Message)> {
+        let is_exhausted = |transfer: &Transfer| transfer.attempt_count == MAX_ATTEMPT_COUNT && transfer.request_time <= now;
+        if self.transfer.as_ref().is_some_and(is_exhausted) {
+            self.end_transfer(now, false);
+        }
+        if self.transfer.is_none() {
+            let (_, source, object) = self.list_sources(now).find(|(time, ..)| *time <= now)?;
+            self.transfer = Some(Transfer { source, object, content: Vec::new(), attempt_count: 0, request_time: now });
+            self.last_source = source;
+        }
+        let transfer = self.transfer.as_mut().filter(|transfer| transfer.request_time <= now)?;
+        transfer.attempt_count += 1;
+        transfer.request_time = now + transfer.attempt_count * self.environment.radio.compute_timeout();
+        let (offset, max_length) = (transfer.content.len() as u16, self.environment.radio.get_max_content_bytes());
+        Some((transfer.source, Message::Request(Request { sequence: self.sequence, object: transfer.object, offset, max_length })))
+    }
+
+    /// Returns the part of an object that `request` names. It is empty if the store lacks the object.
+    fn read_content(&self, request: &Request) -> Vec<u8> {
+        let object = match request.object {
+            Object::Metadata(id) => self.store.find_release(id).map(|release| encode_value(&release.metadata)),
+            Object::Block(id, index) => (self.store.find_release(id))
+                .filter(|release| index < release.stored_block_count)
+                .and_then(|release| release.read_block(index).ok()),
+        };
+        let length = request.max_length.min(self.environment.radio.max_frame_bytes);
+        object.into_iter().flatten().skip(request.offset.into()).take(length.into()).collect()
+    }
+
+    /// Returns the next neighbor's reply, and its share of the airtime.
+    fn poll_reply(&mut self) -> Option<(u32, Message, f64)> {
+        let is_waiting = |(_, peer): &(u32, &Peer)| peer.is_reply_due || peer.request.is_some();
+        let (neighbor, _) = self.list_peers_after(self.last_served).find(is_waiting)?;
+        self.last_served = neighbor;
+        let peer = self.peers.get_mut(&neighbor)?;
+        if std::mem::take(&mut peer.is_reply_due) {
+            let message = Message::Advertisement { holdings: self.advertised, expects_reply: false };
+            return Some((neighbor, message, URGENT_AIRTIME_SHARE));
+        }
+        let request = peer.request.take()?;
+        let is_staging = matches!(request.object, Object::Block(id, _) if self.advertised.decided.is_none_or(|decided| decided.id != id));
+        let message = Message::Data { sequence: request.sequence, content: self.read_content(&request) };
+        Some((neighbor, message, if is_staging { STAGING_AIRTIME_SHARE } else { URGENT_AIRTIME_SHARE }))
+    }
+
+    /// Returns the next frame and its recipient. Call it until it returns `None`.
+    pub fn poll_frame(&mut self, now: Instant) -> Option<(u32, Vec<u8>)> {
+        self.observe_holdings();
+        if now < self.next_send_time || self.environment.schedule.locate_phase(now).0 == Phase::Round {
+            return None;
+        }
+        let own = self.poll_advertisement(now).or_else(|| self.poll_request(now));
+        let (neighbor, message, share) =
+            own.map(|(neighbor, message)| (neighbor, message, URGENT_AIRTIME_SHARE)).or_else(|| self.poll_reply())?;
+        let frame = message.to_frame();
+        self.next_send_time = now + self.environment.radio.compute_frame_interval(frame.len(), share);
+        Some((neighbor, frame))
+    }
+
+    /// Returns when to call [`Self::poll_frame`] and [`Self::is_switch_due`] again, or `None` if only an input can matter.
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        let (phase, phase_end) = self.environment.schedule.locate_phase(now);
+        let request_time = match &self.transfer {
+            Some(transfer) => Some(transfer.request_time),
+            None => self.list_sources(now).map(|(time, ..)| time).min(),
+        };
+        let peer_times = self.peers.values().filter_map(|peer| match peer.is_reply_due || peer.request.is_some() {
+            true => Some(now),
+            false => self.find_advertisement_time(now, peer),
+        });
+        let earliest_time = if phase == Phase::Round { phase_end } else { self.next_send_time };
+        let send_time = peer_times.chain(request_time).min().map(|time| time.max(earliest_time));
+        send_time.into_iter().chain(self.store.find_successor().map(|_| phase_end)).min()
+    }
+
+    /// Returns whether the device should now stop, and run [`Store::commit_successor`]'s executable.
+    pub fn is_switch_due(&self, now: Instant) -> bool {
+        let holdings = self.store.get_holdings();
+        let is_preceded = self.peers.values().filter_map(|peer| peer.holdings).any(|theirs| holdings.is_preceded_by(&theirs));
+        self.store.find_successor().is_some()
+            && match self.environment.schedule.locate_phase(now).0 {
+                Phase::Switch => true,
+                Phase::Follow => is_preceded,
+                Phase::Round | Phase::Claims | Phase::Recovery => is_preceded && !self.environment.is_in_service,
+            }
+    }
+}

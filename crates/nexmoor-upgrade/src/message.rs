@@ -1,0 +1,95 @@
+//! The channel's frames. Each is [`MAGIC`] and one [`Message`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::ReleaseId;
+use crate::activation::VoteSummary;
+use crate::signed::{decode_value, encode_value};
+
+/// A link's frame starts with a counter and ciphertext, or with a key, so it has this prefix with probability 2^-48 at most.
+const MAGIC: &[u8; 8] = b"\xbfnxmrel\x01";
+/// The most bytes of a [`Message::Data`] frame beside its content.
+pub(crate) const DATA_OVERHEAD_BYTES: usize = MAGIC.len() + 8;
+
+/// Returns whether `frame` belongs to the channel, and not to a link.
+pub fn is_channel_frame(frame: &[u8]) -> bool {
+    frame.starts_with(MAGIC)
+}
+
+/// How many blocks of a release a device has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub id: ReleaseId,
+    pub block_count: u32,
+}
+
+/// What a device can serve.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    pub decided: Option<Progress>,
+    pub is_running_decided: bool,
+    pub staged: Option<Progress>,
+    /// The activation of `staged`.
+    pub votes: Option<VoteSummary>,
+}
+
+/// The unit of a transfer, and of its verification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Object {
+    Metadata(ReleaseId),
+    Block(ReleaseId, u32),
+}
+
+impl Holdings {
+    /// Returns the most urgent object that `source` has and this device lacks.
+    pub fn find_missing_object(&self, source: &Self) -> Option<Object> {
+        let get_id = |progress: Option<Progress>| progress.map(|progress| progress.id);
+        let find_block = |own: Option<Progress>| {
+            let (own, offers) = (own?, [source.decided, source.staged]);
+            let is_ahead = |offer: &Progress| offer.id == own.id && offer.block_count > own.block_count;
+            offers.iter().flatten().any(is_ahead).then_some(Object::Block(own.id, own.block_count))
+        };
+        let has_further_votes = get_id(source.staged) == get_id(self.staged)
+            && source.votes.is_some_and(|votes| votes.is_ahead_of(self.votes));
+        let decided = get_id(source.decided).filter(|id| Some(*id) > get_id(self.decided));
+        let staged = get_id(source.staged)
+            .filter(|id| has_further_votes || Some(*id) > get_id(self.staged).max(get_id(self.decided)));
+        (decided.map(Object::Metadata))
+            .or(find_block(self.decided))
+            .or(staged.map(Object::Metadata))
+            .or(find_block(self.staged))
+    }
+
+    /// Returns whether `source` runs the release that this device knows to be decided.
+    pub fn is_preceded_by(&self, source: &Self) -> bool {
+        source.is_running_decided
+            && source.decided.zip(self.decided).is_some_and(|(theirs, own)| theirs.id == own.id)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Request {
+    /// The reply repeats it.
+    pub sequence: u8,
+    pub object: Object,
+    pub offset: u16,
+    pub max_length: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Advertisement { holdings: Holdings, expects_reply: bool },
+    Request(Request),
+    /// The part of an object from the request's offset on. One that is shorter than `max_length` ends the object.
+    Data { sequence: u8, content: Vec<u8> },
+}
+
+impl Message {
+    pub fn to_frame(&self) -> Vec<u8> {
+        [&MAGIC[..], &encode_value(self)].concat()
+    }
+
+    pub fn from_frame(frame: &[u8]) -> Option<Self> {
+        decode_value(frame.strip_prefix(MAGIC)?)
+    }
+}

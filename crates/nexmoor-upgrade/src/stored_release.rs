@@ -1,0 +1,181 @@
+//! The directory of one release: `metadata`, the verified `blocks` so far, and this device's `executable`.
+//!
+//! Blocks are not synced as they arrive. Opening the directory verifies them again, and drops those after the first bad one.
+
+use std::fs::{self, File, OpenOptions, Permissions};
+use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use flate2::write::DeflateDecoder;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::release::{BLOCK_BYTES, HASH_BYTES, Header, SignedHeader};
+use crate::signed::{Hash, PublicKey, decode_value, encode_value};
+use crate::{ReleaseError, ReleaseId, SignedActivation, Target};
+
+pub(crate) const EXECUTABLE_NAME: &str = "executable";
+const METADATA_NAME: &str = "metadata";
+const BLOCKS_NAME: &str = "blocks";
+
+/// Everything about a release but its blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Metadata {
+    pub signed_header: SignedHeader,
+    pub activation: Option<SignedActivation>,
+}
+
+impl Metadata {
+    pub fn check_signatures(&self, recovery_key: &PublicKey) -> Result<(), ReleaseError> {
+        self.signed_header.check_signature(recovery_key)?;
+        let is_valid = self.activation.as_ref().is_none_or(|signed| signed.is_valid(&self.signed_header.header));
+        is_valid.then_some(()).ok_or(ReleaseError::BadActivation)
+    }
+
+    pub fn is_decided(&self) -> bool {
+        self.activation.as_ref().is_some_and(SignedActivation::is_decided)
+    }
+}
+
+pub(crate) struct StoredRelease {
+    pub directory: PathBuf,
+    pub id: ReleaseId,
+    pub metadata: Metadata,
+    pub stored_block_count: u32,
+    /// Whether the executable runs on this device, or the cause if not. It is `None` until that has been checked.
+    pub check_result: Option<Result<(), String>>,
+    blocks: File,
+    next_block_hash: Hash,
+}
+
+/// Durably replaces the file `name` in `directory` with what `write_content` writes.
+fn replace_file(
+    directory: &Path,
+    name: &str,
+    write_content: impl FnOnce(&mut File) -> Result<(), ReleaseError>,
+) -> Result<(), ReleaseError> {
+    let mut file = NamedTempFile::new_in(directory)?;
+    write_content(file.as_file_mut())?;
+    file.as_file().sync_all()?;
+    file.persist(directory.join(name)).map_err(io::Error::from)?;
+    Ok(File::open(directory)?.sync_all()?)
+}
+
+fn compute_file_hash(file: &File) -> io::Result<Hash> {
+    Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
+}
+
+impl StoredRelease {
+    /// Creates `directory` for the release with the verified `metadata`.
+    pub fn create_directory(directory: PathBuf, metadata: Metadata) -> Result<Self, ReleaseError> {
+        let mut release = Self::open_blocks(directory, metadata.clone())?;
+        release.write_metadata(metadata)?;
+        Ok(release)
+    }
+
+    pub fn open_directory(directory: PathBuf, recovery_key: &PublicKey) -> Result<Self, ReleaseError> {
+        let metadata: Metadata =
+            decode_value(&fs::read(directory.join(METADATA_NAME))?).ok_or(ReleaseError::Damaged(0))?;
+        metadata.check_signatures(recovery_key)?;
+        Self::open_blocks(directory, metadata)
+    }
+
+    /// Opens or creates the blocks in `directory`, without writing `metadata`.
+    pub fn open_blocks(directory: PathBuf, metadata: Metadata) -> Result<Self, ReleaseError> {
+        fs::create_dir_all(&directory)?;
+        let path = directory.join(BLOCKS_NAME);
+        // A read-only data directory must still start its release.
+        let blocks = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path);
+        let blocks = blocks.or_else(|_| File::open(&path))?;
+        let header = &metadata.signed_header.header;
+        let (id, next_block_hash) = (header.compute_id(), header.first_block_hash);
+        let mut release =
+            Self { directory, id, metadata, stored_block_count: 0, check_result: None, blocks, next_block_hash };
+        while let Ok(block) = release.read_block(release.stored_block_count)
+            && release.is_next_block(&block)
+        {
+            release.count_block(&block);
+        }
+        Ok(release)
+    }
+
+    pub fn get_header(&self) -> &Header {
+        &self.metadata.signed_header.header
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.stored_block_count == self.get_header().get_block_count()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.check_result == Some(Ok(()))
+    }
+
+    pub fn write_metadata(&mut self, metadata: Metadata) -> Result<(), ReleaseError> {
+        replace_file(&self.directory, METADATA_NAME, |file| Ok(file.write_all(&encode_value(&metadata))?))?;
+        self.metadata = metadata;
+        Ok(())
+    }
+
+    pub fn read_block(&self, index: u32) -> io::Result<Vec<u8>> {
+        let mut block = vec![0; self.get_header().get_block_length(index)];
+        self.blocks.read_exact_at(&mut block, u64::from(index) * BLOCK_BYTES as u64)?;
+        Ok(block)
+    }
+
+    fn is_next_block(&self, block: &[u8]) -> bool {
+        !self.is_complete() && blake3::hash(block) == self.next_block_hash
+    }
+
+    fn count_block(&mut self, block: &[u8]) {
+        self.next_block_hash.copy_from_slice(&block[..HASH_BYTES]);
+        self.stored_block_count += 1;
+    }
+
+    pub fn append_block(&mut self, block: &[u8]) -> Result<(), ReleaseError> {
+        if !self.is_next_block(block) {
+            return Err(ReleaseError::Damaged(self.stored_block_count));
+        }
+        self.blocks.write_all_at(block, u64::from(self.stored_block_count) * BLOCK_BYTES as u64)?;
+        self.count_block(block);
+        Ok(())
+    }
+
+    /// Appends the missing blocks from `file`, which is positioned at the first block of this release.
+    pub fn import_blocks(&mut self, file: &mut (impl Read + Seek)) -> Result<(), ReleaseError> {
+        file.seek_relative(i64::from(self.stored_block_count) * BLOCK_BYTES as i64)?;
+        while !self.is_complete() {
+            let mut block = vec![0; self.get_header().get_block_length(self.stored_block_count)];
+            file.read_exact(&mut block).map_err(|_| ReleaseError::Damaged(self.stored_block_count))?;
+            self.append_block(&block)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the path of the verified executable for `target`. It extracts that file if it is absent or damaged.
+    pub fn extract_executable(&self, target: Target) -> Result<PathBuf, ReleaseError> {
+        let ((start, entry), path) =
+            (self.get_header().find_executable(target)?, self.directory.join(EXECUTABLE_NAME));
+        if File::open(&path).and_then(|file| compute_file_hash(&file)).is_ok_and(|hash| hash == entry.hash) {
+            return Ok(path);
+        }
+        if !self.is_complete() {
+            return Err(ReleaseError::Damaged(self.stored_block_count));
+        }
+        self.blocks.sync_all()?;
+        replace_file(&self.directory, EXECUTABLE_NAME, |file| {
+            let (mut decoder, payload_bytes) = (DeflateDecoder::new(&*file), (BLOCK_BYTES - HASH_BYTES) as u64);
+            let (mut offset, end) = (start, start + entry.compressed_byte_count);
+            while offset < end {
+                let block = self.read_block((offset / payload_bytes) as u32)?;
+                let rest = &block[HASH_BYTES + (offset % payload_bytes) as usize..];
+                offset += io::copy(&mut rest.take(end - offset), &mut decoder)?;
+            }
+            decoder.finish()?.rewind()?;
+            file.set_permissions(Permissions::from_mode(0o700))?;
+            (compute_file_hash(file)? == entry.hash).then_some(()).ok_or(ReleaseError::Damaged(0))
+        })?;
+        Ok(path)
+    }
+}
