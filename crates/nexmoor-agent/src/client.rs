@@ -14,15 +14,16 @@ use nexmoor_core::archive::PartStatus;
 use nexmoor_core::command::OperatorCommand;
 use nexmoor_core::pubsub::TagValue;
 use nexmoor_core::wire::PartKey;
+use nexmoor_upgrade::SignedActivation;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::types::{
-    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, ClaimOptions, ClaimRequest, CommandRequest,
-    DeliveryReceipt, DeliveryReport, DeliveryRequest, ErrorReport, GrantReport, ManifestOptions,
-    ManifestReport, MeshReport, PartReport, PublicationReport, ReadOptions, StatusReport, SubmissionOptions,
-    SubmissionReport, TagList, WaitOptions, WorkflowReport,
+    ActivationRequest, AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, ClaimOptions,
+    ClaimRequest, CommandRequest, DeliveryReceipt, DeliveryReport, DeliveryRequest, ErrorReport, GrantReport,
+    ManifestOptions, ManifestReport, MeshReport, PartReport, PublicationReport, ReadOptions, StagingReport,
+    StatusReport, SubmissionOptions, SubmissionReport, TagList, WaitOptions, WorkflowReport,
 };
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
@@ -186,6 +187,26 @@ impl Client {
         let query = serde_urlencoded::to_string(options).map_err(|error| self.convert_error(&error))?;
         let path = format!("/v1/manifest?{query}");
         self.send_request(Method::PUT, &path, "application/octet-stream", signed_manifest).await
+    }
+
+    /// Hands the content of a release file to the agent, which checks it, stores it and spreads it to the mesh.
+    pub async fn stage_release(&self, release: Vec<u8>) -> Result<StagingReport, ClientError> {
+        self.send_request(Method::PUT, "/v1/release", "application/octet-stream", release).await
+    }
+
+    /// Returns the agent's releases, and the devices that have yet to stage the next one.
+    pub async fn get_staging(&self) -> Result<StagingReport, ClientError> {
+        self.get_json("/v1/release").await
+    }
+
+    /// Submits the activation of the staged release.
+    pub async fn activate_release(
+        &self,
+        activation: &SignedActivation,
+    ) -> Result<StagingReport, ClientError> {
+        let body =
+            self.encode_body(&ActivationRequest { signed_activation: hex::encode(activation.to_bytes()) })?;
+        self.send_request(Method::PUT, "/v1/release/activation", "application/json", body).await
     }
 
     /// Returns which cycles can be fetched through the agent.

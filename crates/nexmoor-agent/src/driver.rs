@@ -3,12 +3,15 @@
 //! It never blocks, and it sleeps until a datagram, a request, a write result or a timer arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use nexmoor_core::link::is_initiation;
 use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId, Round};
+use nexmoor_upgrade::is_channel_frame;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{error, info, warn};
@@ -17,6 +20,7 @@ use crate::archive_files::ArchiveWriter;
 use crate::fleet::Fleet;
 use crate::handle::Command;
 use crate::poller::Poller;
+use crate::releases::{Output, Releases};
 use crate::storage::{WriteResult, Writer};
 use crate::submissions::Submissions;
 use crate::tag_watchers::TagWatchers;
@@ -68,6 +72,7 @@ pub(crate) struct Driver {
     pub settled_rounds: BTreeMap<usize, Round>,
     pub tag_watchers: TagWatchers,
     pub fleet: Fleet,
+    pub releases: Releases,
     pub hooks: Box<dyn Hooks>,
     writer: Writer,
     archive_writer: ArchiveWriter,
@@ -84,7 +89,7 @@ impl Driver {
         agent: Agent,
         fleet: Fleet,
         links: UdpLinks,
-        (writer, archive_writer): (Writer, ArchiveWriter),
+        (writer, archive_writer, releases): (Writer, ArchiveWriter, Releases),
         hooks: Box<dyn Hooks>,
     ) -> Self {
         Self {
@@ -95,6 +100,7 @@ impl Driver {
             counters: Counters::default(),
             tag_watchers: TagWatchers::default(),
             fleet,
+            releases,
             hooks,
             writer,
             archive_writer,
@@ -122,12 +128,13 @@ impl Driver {
         self.changes.subscribe()
     }
 
-    /// Runs until the sender of `stop` is dropped. Another thread must drive the entered tokio runtime.
+    /// Runs until the sender of `stop` is dropped, or returns the executable of a release that takes over. Another thread must
+    /// drive the entered tokio runtime.
     pub fn run_loop(
         &mut self,
         mut commands: mpsc::Receiver<Command>,
         mut stop: oneshot::Receiver<()>,
-    ) -> Result<(), ServerError> {
+    ) -> Result<Option<PathBuf>, ServerError> {
         // Zeroed pages cost no resident memory until a datagram fills them.
         let mut buffer = vec![0; usize::from(u16::MAX)];
         let mut poller = Poller::new()?;
@@ -142,6 +149,15 @@ impl Driver {
                 self.agent.restore_archive(now, stored);
                 self.add_former_addresses();
             }
+            self.releases.update_environment(&self.agent, now);
+            while let Some(output) = self.releases.poll_output(context) {
+                match output {
+                    Output::Frame(neighbor, bytes) => {
+                        self.filter_frame(now, Frame { direction: Direction::Outbound, neighbor, bytes });
+                    }
+                    Output::Successor(path) => return Ok(Some(path)),
+                }
+            }
             let timeout = self.drain_outputs();
             self.archive_writer.start_write(&mut self.agent);
             let timeout = timeout.min(self.agent.poll_timeout());
@@ -153,7 +169,7 @@ impl Driver {
                 continue;
             }
             if Pin::new(&mut stop).poll(context).is_ready() {
-                return Ok(());
+                return Ok(None);
             }
             // Under a steady load, the agent becomes quiescent only if new submissions wait.
             let is_draining = is_activation_due && self.submissions.has_pending_write();
@@ -270,7 +286,15 @@ impl Driver {
             self.links.probe_former_addresses(*neighbor, bytes);
         }
         match direction {
-            Direction::Inbound => self.agent.handle_frame(now, *neighbor, bytes),
+            Direction::Inbound if is_channel_frame(bytes) => {
+                self.releases.handle_frame(*neighbor, bytes.clone())
+            }
+            Direction::Inbound => {
+                if is_initiation(bytes) {
+                    self.releases.handle_handshake(*neighbor);
+                }
+                self.agent.handle_frame(now, *neighbor, bytes);
+            }
             Direction::Outbound if self.links.send_frame(*neighbor, bytes) => {
                 self.counters.sent_frames += 1;
                 self.counters.sent_bytes += bytes.len() as u64;

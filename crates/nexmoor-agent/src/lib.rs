@@ -1,6 +1,6 @@
 //! The Nexmoor device process: UDP, disk and the local HTTP API around the core state machine.
 //!
-//! [`run_agent`] runs a device on three threads: the event loop, the HTTP API and storage. [`Hooks`] lets a test harness
+//! [`run_agent`] runs a device on separate threads for the event loop, the HTTP API, storage and releases. [`Hooks`] lets a test harness
 //! wrap it. [`Client`] calls the HTTP API, whose documents are in [`types`].
 
 mod api;
@@ -14,9 +14,11 @@ pub mod explanation;
 mod fleet;
 mod handle;
 mod hooks;
+mod launcher;
 mod operator_values;
 mod poller;
 mod problems;
+mod releases;
 mod server;
 mod start;
 mod start_record;

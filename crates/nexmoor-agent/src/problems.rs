@@ -37,6 +37,15 @@ pub(crate) fn find_problems(
     };
     find_device_problems(status, &mut add_problem);
     find_neighbor_problems(status, &mut add_problem);
+    for release in status.upgrade.decided.iter().chain(&status.upgrade.staged) {
+        if let Some(cause) = &release.refusal {
+            add_problem(
+                "release_refused",
+                format!("Release {} cannot run on this device: {cause}.", release.id),
+                "Remove that cause, or sign and stage a release with an executable for this device.",
+            );
+        }
+    }
     find_input_problems(status, workflow, input_faults, &mut add_problem);
     if !awaited_devices.is_empty() {
         let names = awaited_devices.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ");

@@ -22,6 +22,8 @@ use crate::archive_files::ArchiveWriter;
 use crate::driver::Driver;
 use crate::fleet::Fleet;
 use crate::handle::AgentHandle;
+use crate::launcher;
+use crate::releases::Releases;
 use crate::storage::{Store, Writer};
 use crate::udp::UdpLinks;
 use crate::{DEFAULT_API_ADDRESS, DeviceDirectory, DeviceName, FileError, Hooks, NoHooks};
@@ -125,7 +127,7 @@ impl AgentServer {
         options.device_directory.warn_about_exposed_key();
         let (store, recovery) = Store::open(&options.data_directory)?;
         let device = DeviceName(identity.name.clone());
-        let mut fleet = Fleet::new(&options, identity, registry);
+        let mut fleet = Fleet::new(&options, identity.clone(), registry);
         let (newest, manifest_damage) = fleet.read_newest_manifest(&options.device_directory)?;
         let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(newest)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
@@ -150,8 +152,10 @@ impl AgentServer {
         let hook_routes = hooks.build_routes();
         let initial_state = agent.poll_write().expect("every start stores its boot id");
         let writer = Writer::spawn(store)?;
+        let releases = Releases::spawn(&agent, &identity, &options.data_directory)?;
         let archive_writer = ArchiveWriter::spawn(options.data_directory, fleet.get_recovery_key())?;
-        let mut driver = Driver::new(agent, fleet, links, (writer, archive_writer), Box::new(hooks));
+        let mut driver =
+            Driver::new(agent, fleet, links, (writer, archive_writer, releases), Box::new(hooks));
         driver.start_write(initial_state);
         if let Some(damage) = recovery.damage.or(manifest_damage) {
             driver.report_damage(damage);
@@ -159,12 +163,13 @@ impl AgentServer {
         Ok(Self { driver, listener, access_policy, api_routes, hook_routes, report })
     }
 
-    /// Runs the agent until `shutdown` completes, and then answers the submissions in progress.
+    /// Runs the agent until `shutdown` completes, and then answers the submissions in progress. It returns early with the
+    /// executable of a release that takes over.
     fn run_until(
         self,
         runtime: &Runtime,
         shutdown: impl Future<Output = ()> + Send,
-    ) -> Result<(), ServerError> {
+    ) -> Result<Option<PathBuf>, ServerError> {
         let Self { mut driver, listener, access_policy, api_routes, hook_routes, report } = self;
         info!(device = report.device.0, api = %report.api_address, udp = %report.udp_address, "agent started");
         let (commands, command_receiver) = mpsc::channel(api::MAX_CONNECTION_COUNT);
@@ -215,12 +220,21 @@ pub(crate) fn bind_links(
 }
 
 /// Runs an agent on the calling thread until SIGTERM or SIGINT. `report_start` runs once both sockets are bound.
+///
+/// If the mesh has activated a release, the process replaces itself with that executable, and keeps its arguments. A
+/// running agent also starts a staged executable with those arguments as a check, in which this function returns at once.
 pub fn run_agent(
     options: AgentOptions,
     registry: &Registry,
     hooks: impl Hooks + 'static,
     report_start: impl FnOnce(&StartReport),
 ) -> Result<(), ServerError> {
+    if launcher::is_check_requested() {
+        return launcher::run_own_check(&options, registry, hooks);
+    }
+    if let Some(path) = launcher::find_activated_executable(&options)? {
+        return Err(launcher::replace_process(&path).into());
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run_server = || {
         let _context = runtime.enter();
@@ -241,5 +255,5 @@ pub fn run_agent(
     let result = run_server();
     // A host name lookup that hangs must not delay the exit.
     runtime.shutdown_background();
-    result
+    result?.map_or(Ok(()), |path| Err(launcher::replace_process(&path).into()))
 }

@@ -119,9 +119,11 @@ impl SignedActivation {
 
     /// Adds the vote of `key`, if that is a member's and the activation is undecided.
     pub(crate) fn add_vote(&mut self, key: &SigningKey) {
-        let index = self.activation.members.iter().position(|member| member == key.verifying_key().as_bytes());
+        let index =
+            self.activation.members.iter().position(|member| member == key.verifying_key().as_bytes());
         if let Some(index) = index.filter(|_| !self.is_decided()) {
-            self.votes.insert(index as u8, Signature::sign_digest(key, &self.activation.compute_vote_digest()));
+            self.votes
+                .insert(index as u8, Signature::sign_digest(key, &self.activation.compute_vote_digest()));
         }
     }
 }

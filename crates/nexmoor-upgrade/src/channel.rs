@@ -11,6 +11,7 @@ use crate::message::{DATA_OVERHEAD_BYTES, Holdings, Message, Object, Request};
 use crate::release::BLOCK_BYTES;
 use crate::schedule::Phase;
 use crate::signed::{decode_value, encode_value};
+use crate::staged_set::StagedSet;
 use crate::{ReleaseError, Schedule, Store};
 
 /// The share of the airtime for the blocks of an undecided release, for which nobody waits.
@@ -55,6 +56,12 @@ impl Radio {
 /// What the channel needs of the mesh.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Environment {
+    /// The version of the manifest, which numbers the devices.
+    pub manifest_version: u32,
+    /// How many devices it has.
+    pub device_count: u32,
+    /// This device.
+    pub node: u32,
     /// The radio neighbors.
     pub neighbors: Vec<u32>,
     /// The radio.
@@ -94,6 +101,9 @@ pub struct Channel {
     peers: BTreeMap<u32, Peer>,
     /// The holdings for which the peers' `advertisements` count.
     advertised: Holdings,
+    staged_set: Option<StagedSet>,
+    /// The earliest time at which `advertised` shows a further change of `staged_set`.
+    set_advertisement_time: Instant,
     transfer: Option<Transfer>,
     sequence: u8,
     /// The latest source and the latest served neighbor. Neighbors take turns in both roles.
@@ -106,9 +116,47 @@ impl Channel {
     /// Starts the channel.
     pub fn new(store: Store, environment: Environment, now: Instant) -> Self {
         let peers = environment.neighbors.iter().map(|neighbor| (*neighbor, Peer::default())).collect();
-        let advertised = store.get_holdings();
-        let (transfer, sequence, last_source, last_served) = (None, 0, 0, 0);
-        Self { store, environment, peers, advertised, transfer, sequence, last_source, last_served, next_send_time: now }
+        Self {
+            advertised: store.get_holdings(),
+            store,
+            environment,
+            peers,
+            staged_set: None,
+            set_advertisement_time: now,
+            transfer: None,
+            sequence: 0,
+            last_source: 0,
+            last_served: 0,
+            next_send_time: now,
+        }
+    }
+
+    fn get_holdings(&self) -> Holdings {
+        Holdings {
+            staged_set: self.staged_set.as_ref().map(StagedSet::summarize_set),
+            ..self.store.get_holdings()
+        }
+    }
+
+    fn update_staged_set(&mut self) {
+        let Environment { manifest_version, device_count, node, .. } = self.environment;
+        let release = self.store.find_staged_release().filter(|release| release.is_complete());
+        self.staged_set = release.map(|release| {
+            let mut set = StagedSet::new(release.id, manifest_version, device_count);
+            self.staged_set.iter().for_each(|former| set.merge_set(former));
+            if release.is_ready() {
+                set.insert_device(node);
+            }
+            set
+        });
+    }
+
+    /// Returns the devices that are not known to have the staged release ready, or none without a staged release.
+    pub fn list_unstaged_devices(&mut self) -> Vec<u32> {
+        self.update_staged_set();
+        let is_unstaged = |node: &u32| self.staged_set.as_ref().is_none_or(|set| !set.contains_device(*node));
+        let device_count = self.store.find_staged_release().map_or(0, |_| self.environment.device_count);
+        (0..device_count).filter(is_unstaged).collect()
     }
 
     /// Replaces the environment.
@@ -132,7 +180,9 @@ impl Channel {
 
     /// Handles a frame from `neighbor`.
     pub fn handle_frame(&mut self, now: Instant, neighbor: u32, frame: &[u8]) {
-        let Some((peer, message)) = self.peers.get_mut(&neighbor).zip(Message::from_frame(frame)) else { return };
+        let Some((peer, message)) = self.peers.get_mut(&neighbor).zip(Message::from_frame(frame)) else {
+            return;
+        };
         match message {
             Message::Advertisement { holdings, expects_reply } => {
                 if peer.holdings.replace(holdings) != Some(holdings) {
@@ -149,23 +199,30 @@ impl Channel {
     }
 
     fn handle_data(&mut self, now: Instant, neighbor: u32, content: Vec<u8>) {
-        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.source == neighbor) else { return };
+        let holdings = self.get_holdings();
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.source == neighbor) else {
+            return;
+        };
         let is_last = content.len() != usize::from(self.environment.radio.get_max_content_bytes());
         transfer.content.extend(content);
-        (transfer.attempt_count, transfer.request_time, self.sequence) = (0, now, self.sequence.wrapping_add(1));
+        (transfer.attempt_count, transfer.request_time, self.sequence) =
+            (0, now, self.sequence.wrapping_add(1));
         if !is_last && transfer.content.len() < BLOCK_BYTES {
             return;
         }
-        let (holdings, content) = (self.store.get_holdings(), &transfer.content);
+        let content = &transfer.content;
         let result = match transfer.object {
             Object::Block(id, _) => self.store.append_block(id, content),
             Object::Metadata(_) => (decode_value(content).ok_or(ReleaseError::Damaged(0)))
                 .and_then(|metadata| self.store.merge_metadata(metadata)),
+            Object::StagedSet => (self.staged_set.as_mut().zip(decode_value(content)))
+                .map(|(set, other)| set.merge_set(&other))
+                .ok_or(ReleaseError::Damaged(0)),
         };
         if let Err(ReleaseError::Io(error)) = result {
             tracing::warn!(%error, "a release cannot be written");
         }
-        self.end_transfer(now, self.store.get_holdings() != holdings);
+        self.end_transfer(now, self.get_holdings() != holdings);
     }
 
     fn end_transfer(&mut self, now: Instant, has_progress: bool) {
@@ -184,7 +241,7 @@ impl Channel {
 
     /// Returns each peer that has an object to fetch, with the earliest time for that.
     fn list_sources(&self, now: Instant) -> impl Iterator<Item = (Instant, u32, Object)> {
-        let (holdings, timeout) = (self.store.get_holdings(), self.environment.radio.compute_timeout());
+        let (holdings, timeout) = (self.get_holdings(), self.environment.radio.compute_timeout());
         self.list_peers_after(self.last_source).filter_map(move |(neighbor, peer)| {
             let time = peer.failure_time.map_or(now, |time| now.max(time + MAX_ATTEMPT_COUNT * timeout));
             Some((time, neighbor, holdings.find_missing_object(&peer.holdings?)?))
@@ -194,18 +251,32 @@ impl Channel {
     /// Returns when `peer` needs an advertisement. The interval doubles, up to a quarter of the period.
     fn find_advertisement_time(&self, now: Instant, peer: &Peer) -> Option<Instant> {
         let theirs = peer.holdings.unwrap_or_default();
+        // A peer that has just completed the release must show its own set, or neither would know of a difference.
+        let has_other_set = self.advertised.staged_set.is_some_and(|set| theirs.staged_set != Some(set));
         let is_behind = theirs.find_missing_object(&self.advertised).is_some()
+            || has_other_set
             || (theirs.is_preceded_by(&self.advertised) && !theirs.is_running_decided);
         let Environment { radio, schedule, .. } = &self.environment;
-        let compute_interval = |count: u32| (radio.compute_timeout() * (1 << count.min(16))).min(schedule.period / 4);
+        let compute_interval =
+            |count: u32| (radio.compute_timeout() * (1 << count.min(16))).min(schedule.period / 4);
         is_behind.then(|| peer.advertisements.map_or(now, |(time, count)| time + compute_interval(count)))
     }
 
-    /// Advertises a change at once, unless it is only a further block.
-    fn observe_holdings(&mut self) {
-        let holdings = self.store.get_holdings();
+    /// Advertises a change at once, unless it is only a further block. Changes of the staged set are coalesced.
+    fn observe_holdings(&mut self, now: Instant) {
+        self.update_staged_set();
+        let mut holdings = self.get_holdings();
+        if holdings.staged_set.zip(self.advertised.staged_set).is_some_and(|(set, former)| set != former) {
+            if now < self.set_advertisement_time {
+                holdings.staged_set = self.advertised.staged_set;
+            } else {
+                self.set_advertisement_time = now + 2 * self.environment.radio.compute_timeout();
+            }
+        }
         let get_key = |holdings: &Holdings| {
-            ([holdings.decided, holdings.staged].map(|progress| progress.map(|progress| progress.id)), holdings.votes)
+            let ids =
+                [holdings.decided, holdings.staged].map(|progress| progress.map(|progress| progress.id));
+            (ids, holdings.votes, holdings.staged_set)
         };
         if get_key(&holdings) != get_key(&self.advertised) {
             self.peers.values_mut().for_each(|peer| peer.advertisements = None);
@@ -218,35 +289,45 @@ impl Channel {
         let (neighbor, expects_reply) =
             self.peers.iter().find(|(_, peer)| is_due(peer)).map(|(neighbor, _)| (*neighbor, true))?;
         let peer = self.peers.get_mut(&neighbor)?;
-        peer.advertisements = Some((now, peer.advertisements.map_or(1, |(_, count)| count.saturating_add(1))));
+        peer.advertisements =
+            Some((now, peer.advertisements.map_or(1, |(_, count)| count.saturating_add(1))));
         peer.is_reply_due = false;
         Some((neighbor, Message::Advertisement { holdings: self.advertised, expects_reply }))
     }
 
     fn poll_request(&mut self, now: Instant) -> Option<(u32, Message)> {
-        let is_exhausted = |transfer: &Transfer| transfer.attempt_count == MAX_ATTEMPT_COUNT && transfer.request_time <= now;
-        if self.transfer.as_ref().is_some_and(is_exhausted) {
-            self.end_transfer(now, false);
-        }
         if self.transfer.is_none() {
             let (_, source, object) = self.list_sources(now).find(|(time, ..)| *time <= now)?;
-            self.transfer = Some(Transfer { source, object, content: Vec::new(), attempt_count: 0, request_time: now });
+            self.transfer =
+                Some(Transfer { source, object, content: Vec::new(), attempt_count: 0, request_time: now });
             self.last_source = source;
         }
         let transfer = self.transfer.as_mut().filter(|transfer| transfer.request_time <= now)?;
         transfer.attempt_count += 1;
         transfer.request_time = now + transfer.attempt_count * self.environment.radio.compute_timeout();
-        let (offset, max_length) = (transfer.content.len() as u16, self.environment.radio.get_max_content_bytes());
-        Some((transfer.source, Message::Request(Request { sequence: self.sequence, object: transfer.object, offset, max_length })))
+        let (offset, max_length) =
+            (transfer.content.len() as u16, self.environment.radio.get_max_content_bytes());
+        Some((
+            transfer.source,
+            Message::Request(Request {
+                sequence: self.sequence,
+                object: transfer.object,
+                offset,
+                max_length,
+            }),
+        ))
     }
 
     /// Returns the part of an object that `request` names. It is empty if the store lacks the object.
     fn read_content(&self, request: &Request) -> Vec<u8> {
         let object = match request.object {
-            Object::Metadata(id) => self.store.find_release(id).map(|release| encode_value(&release.metadata)),
+            Object::Metadata(id) => {
+                self.store.find_release(id).map(|release| encode_value(&release.metadata))
+            }
             Object::Block(id, index) => (self.store.find_release(id))
                 .filter(|release| index < release.stored_block_count)
                 .and_then(|release| release.read_block(index).ok()),
+            Object::StagedSet => self.staged_set.as_ref().map(encode_value),
         };
         let length = request.max_length.min(self.environment.radio.max_frame_bytes);
         object.into_iter().flatten().skip(request.offset.into()).take(length.into()).collect()
@@ -270,13 +351,19 @@ impl Channel {
 
     /// Returns the next frame and its recipient. Call it until it returns `None`.
     pub fn poll_frame(&mut self, now: Instant) -> Option<(u32, Vec<u8>)> {
-        self.observe_holdings();
+        self.observe_holdings(now);
         if now < self.next_send_time || self.environment.schedule.locate_phase(now).0 == Phase::Round {
             return None;
         }
+        let is_exhausted =
+            |transfer: &Transfer| transfer.attempt_count == MAX_ATTEMPT_COUNT && transfer.request_time <= now;
+        if self.transfer.as_ref().is_some_and(is_exhausted) {
+            self.end_transfer(now, false);
+        }
         let own = self.poll_advertisement(now).or_else(|| self.poll_request(now));
-        let (neighbor, message, share) =
-            own.map(|(neighbor, message)| (neighbor, message, URGENT_AIRTIME_SHARE)).or_else(|| self.poll_reply())?;
+        let (neighbor, message, share) = own
+            .map(|(neighbor, message)| (neighbor, message, URGENT_AIRTIME_SHARE))
+            .or_else(|| self.poll_reply())?;
         let frame = message.to_frame();
         self.next_send_time = now + self.environment.radio.compute_frame_interval(frame.len(), share);
         Some((neighbor, frame))
@@ -289,24 +376,33 @@ impl Channel {
             Some(transfer) => Some(transfer.request_time),
             None => self.list_sources(now).map(|(time, ..)| time).min(),
         };
-        let peer_times = self.peers.values().filter_map(|peer| match peer.is_reply_due || peer.request.is_some() {
-            true => Some(now),
-            false => self.find_advertisement_time(now, peer),
-        });
+        let peer_times =
+            self.peers.values().filter_map(|peer| match peer.is_reply_due || peer.request.is_some() {
+                true => Some(now),
+                false => self.find_advertisement_time(now, peer),
+            });
         let earliest_time = if phase == Phase::Round { phase_end } else { self.next_send_time };
-        let send_time = peer_times.chain(request_time).min().map(|time| time.max(earliest_time));
+        let set_time = (self.get_holdings() != self.advertised).then_some(self.set_advertisement_time);
+        let send_time =
+            peer_times.chain(request_time).chain(set_time).min().map(|time| time.max(earliest_time));
         send_time.into_iter().chain(self.store.find_successor().map(|_| phase_end)).min()
     }
 
     /// Returns whether the device should now stop, and run [`Store::commit_successor`]'s executable.
     pub fn is_switch_due(&self, now: Instant) -> bool {
         let holdings = self.store.get_holdings();
-        let is_preceded = self.peers.values().filter_map(|peer| peer.holdings).any(|theirs| holdings.is_preceded_by(&theirs));
+        let is_preceded = self
+            .peers
+            .values()
+            .filter_map(|peer| peer.holdings)
+            .any(|theirs| holdings.is_preceded_by(&theirs));
         self.store.find_successor().is_some()
             && match self.environment.schedule.locate_phase(now).0 {
                 Phase::Switch => true,
                 Phase::Follow => is_preceded,
-                Phase::Round | Phase::Claims | Phase::Recovery => is_preceded && !self.environment.is_in_service,
+                Phase::Round | Phase::Claims | Phase::Recovery => {
+                    is_preceded && !self.environment.is_in_service
+                }
             }
     }
 }

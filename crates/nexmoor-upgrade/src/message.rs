@@ -5,11 +5,12 @@ use serde::{Deserialize, Serialize};
 use crate::ReleaseId;
 use crate::activation::VoteSummary;
 use crate::signed::{decode_value, encode_value};
+use crate::staged_set::SetSummary;
 
-/// A link's frame starts with a counter and ciphertext, or with a key, so it has this prefix with probability 2^-48 at most.
-const MAGIC: &[u8; 8] = b"\xbfnxmrel\x01";
+/// No link version may start a frame with the first of these bytes.
+const MAGIC: &[u8; 4] = b"\xbfnr\x01";
 /// The most bytes of a [`Message::Data`] frame beside its content.
-pub(crate) const DATA_OVERHEAD_BYTES: usize = MAGIC.len() + 8;
+pub(crate) const DATA_OVERHEAD_BYTES: usize = MAGIC.len() + 5;
 
 /// Returns whether `frame` belongs to the channel, and not to a link.
 pub fn is_channel_frame(frame: &[u8]) -> bool {
@@ -31,6 +32,8 @@ pub(crate) struct Holdings {
     pub staged: Option<Progress>,
     /// The activation of `staged`.
     pub votes: Option<VoteSummary>,
+    /// The devices that have `staged`, once this one has all its blocks.
+    pub staged_set: Option<SetSummary>,
 }
 
 /// The unit of a transfer, and of its verification.
@@ -38,6 +41,7 @@ pub(crate) struct Holdings {
 pub(crate) enum Object {
     Metadata(ReleaseId),
     Block(ReleaseId, u32),
+    StagedSet,
 }
 
 impl Holdings {
@@ -49,8 +53,11 @@ impl Holdings {
             let is_ahead = |offer: &Progress| offer.id == own.id && offer.block_count > own.block_count;
             offers.iter().flatten().any(is_ahead).then_some(Object::Block(own.id, own.block_count))
         };
-        let has_further_votes = get_id(source.staged) == get_id(self.staged)
-            && source.votes.is_some_and(|votes| votes.is_ahead_of(self.votes));
+        let has_same_staged = get_id(source.staged) == get_id(self.staged);
+        let has_further_devices =
+            source.staged_set.zip(self.staged_set).is_some_and(|(theirs, own)| theirs.is_ahead_of(&own));
+        let has_further_votes =
+            has_same_staged && source.votes.is_some_and(|votes| votes.is_ahead_of(self.votes));
         let decided = get_id(source.decided).filter(|id| Some(*id) > get_id(self.decided));
         let staged = get_id(source.staged)
             .filter(|id| has_further_votes || Some(*id) > get_id(self.staged).max(get_id(self.decided)));
@@ -58,6 +65,7 @@ impl Holdings {
             .or(find_block(self.decided))
             .or(staged.map(Object::Metadata))
             .or(find_block(self.staged))
+            .or((has_same_staged && has_further_devices).then_some(Object::StagedSet))
     }
 
     /// Returns whether `source` runs the release that this device knows to be decided.
@@ -78,10 +86,16 @@ pub(crate) struct Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Advertisement { holdings: Holdings, expects_reply: bool },
+    Advertisement {
+        holdings: Holdings,
+        expects_reply: bool,
+    },
     Request(Request),
     /// The part of an object from the request's offset on. One that is shorter than `max_length` ends the object.
-    Data { sequence: u8, content: Vec<u8> },
+    Data {
+        sequence: u8,
+        content: Vec<u8>,
+    },
 }
 
 impl Message {

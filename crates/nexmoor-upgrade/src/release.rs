@@ -41,9 +41,13 @@ pub enum ReleaseError {
     Damaged(u32),
     #[error("the release has no executable for {device_target}, only for {targets}")]
     WrongTarget { device_target: Target, targets: String },
+    #[error("the agent cannot read its own executable as an ELF file, so it only relays releases")]
+    UnknownTarget,
     #[error("the release's executable does not run on this device: {0}")]
     FailedCheck(String),
-    #[error("this device has release {held}, which supersedes {offered}; sign it again with a higher --number")]
+    #[error(
+        "this device has release {held}, which supersedes {offered}; sign it again with a higher --number"
+    )]
     Superseded { offered: ReleaseId, held: ReleaseId },
     #[error("this device has not staged the release that the activation names")]
     NotStaged,
@@ -107,7 +111,8 @@ impl Header {
 
     /// Returns the length of block `index`. Only the last is shorter than [`BLOCK_BYTES`].
     pub fn get_block_length(&self, index: u32) -> usize {
-        let byte_count = self.get_payload_byte_count() + u64::from(self.get_block_count()) * HASH_BYTES as u64;
+        let byte_count =
+            self.get_payload_byte_count() + u64::from(self.get_block_count()) * HASH_BYTES as u64;
         byte_count.saturating_sub(u64::from(index) * BLOCK_BYTES as u64).min(BLOCK_BYTES as u64) as usize
     }
 
@@ -140,12 +145,20 @@ impl SignedHeader {
     /// Reads a release file up to its first block.
     pub fn read_file(file: &mut impl Read) -> Result<Self, ReleaseError> {
         let (mut magic, mut length) = ([0; MAGIC.len()], [0; 2]);
-        if file.read_exact(&mut magic).and_then(|()| file.read_exact(&mut length)).is_err() || magic != *MAGIC {
+        if file.read_exact(&mut magic).and_then(|()| file.read_exact(&mut length)).is_err() || magic != *MAGIC
+        {
             return Err(ReleaseError::NotARelease);
         }
         let mut bytes = vec![0; u16::from_le_bytes(length).into()];
         file.read_exact(&mut bytes).ok().and_then(|()| decode_value(&bytes)).ok_or(ReleaseError::Damaged(0))
     }
+}
+
+/// Returns the id of the release `file`, without verifying it.
+pub fn read_release_id(mut file: &[u8]) -> Result<ReleaseId, ReleaseError> {
+    let is_too_large = file.len() as u64 > MAX_RELEASE_BYTES;
+    let id = SignedHeader::read_file(&mut file)?.header.compute_id();
+    (!is_too_large).then_some(id).ok_or(ReleaseError::TooLarge)
 }
 
 /// Returns the id and the file of release `number` with the executables at `paths`, which `operator_key` may activate.
@@ -169,7 +182,11 @@ pub fn build_release(
         encoder.write_all(&content)?;
         payload = encoder.finish()?;
         let compressed_byte_count = (payload.len() - offset) as u64;
-        executables.push(ExecutableEntry { target, compressed_byte_count, hash: blake3::hash(&content).into() });
+        executables.push(ExecutableEntry {
+            target,
+            compressed_byte_count,
+            hash: blake3::hash(&content).into(),
+        });
     }
     let (mut blocks, mut next_hash) = (Vec::new(), Hash::default());
     for chunk in payload.chunks(BLOCK_BYTES - HASH_BYTES).rev() {
@@ -178,7 +195,8 @@ pub fn build_release(
         blocks.push(block);
     }
     let header = Header { number, operator_key, executables, first_block_hash: next_hash };
-    let (id, signature) = (header.compute_id(), Signature::sign_digest(recovery_key, &header.compute_digest()));
+    let (id, signature) =
+        (header.compute_id(), Signature::sign_digest(recovery_key, &header.compute_digest()));
     let header = encode_value(&SignedHeader { header, signature });
     let mut file = [&MAGIC[..], &(header.len() as u16).to_le_bytes(), &header].concat();
     blocks.iter().rev().for_each(|block| file.extend(block));

@@ -44,7 +44,8 @@ impl Schedule {
             (Phase::Switch, self.period - 5 * unit),
             (Phase::Follow, self.period - unit),
         ];
-        let (phase, end) = ends.into_iter().find(|(_, end)| offset < *end).unwrap_or((Phase::Recovery, self.period));
+        let (phase, end) =
+            ends.into_iter().find(|(_, end)| offset < *end).unwrap_or((Phase::Recovery, self.period));
         (phase, now + end.saturating_sub(offset))
     }
 }

@@ -30,8 +30,8 @@ pub struct Device {
     pub recovery_key: PublicKey,
     /// The key with which the device votes.
     pub signing_key: SigningKey,
-    /// The target of the running executable.
-    pub target: Target,
+    /// The target of the running executable, if that is known.
+    pub target: Option<Target>,
     /// The check of a release's executable.
     pub check_executable: ExecutableCheck,
 }
@@ -105,8 +105,13 @@ fn report_release(release: &StoredRelease) -> ReleaseStatus {
 }
 
 impl Device {
+    fn get_target(&self) -> Result<Target, ReleaseError> {
+        self.target.ok_or(ReleaseError::UnknownTarget)
+    }
+
     fn check_release(&self, release: &StoredRelease) -> Result<(), ReleaseError> {
-        (self.check_executable)(&release.extract_executable(self.target)?).map_err(ReleaseError::FailedCheck)
+        (self.check_executable)(&release.extract_executable(self.get_target()?)?)
+            .map_err(ReleaseError::FailedCheck)
     }
 }
 
@@ -148,7 +153,7 @@ impl Store {
         self.releases.iter().filter(|release| release.metadata.is_decided()).max_by_key(|release| release.id)
     }
 
-    fn find_staged_release(&self) -> Option<&StoredRelease> {
+    pub(crate) fn find_staged_release(&self) -> Option<&StoredRelease> {
         self.releases.iter().max_by_key(|release| release.id).filter(|release| !release.metadata.is_decided())
     }
 
@@ -165,8 +170,8 @@ impl Store {
     }
 
     fn remove_superseded_releases(&mut self) {
-        let [decided, staged] =
-            [self.find_decided_release(), self.find_staged_release()].map(|release| release.map(|release| release.id));
+        let [decided, staged] = [self.find_decided_release(), self.find_staged_release()]
+            .map(|release| release.map(|release| release.id));
         let retained = [self.running, decided, staged];
         for release in self.releases.extract_if(.., |release| !retained.contains(&Some(release.id))) {
             let _ = fs::remove_dir_all(&release.directory);
@@ -184,13 +189,15 @@ impl Store {
     }
 
     pub(crate) fn get_holdings(&self) -> Holdings {
-        let get_progress = |release: &StoredRelease| Progress { id: release.id, block_count: release.stored_block_count };
+        let get_progress =
+            |release: &StoredRelease| Progress { id: release.id, block_count: release.stored_block_count };
         let (decided, staged) = (self.find_decided_release(), self.find_staged_release());
         Holdings {
             decided: decided.map(get_progress),
             is_running_decided: decided.is_some_and(|release| Some(release.id) == self.running),
             staged: staged.map(get_progress),
             votes: staged.and_then(|release| Some(release.metadata.activation.as_ref()?.summarize_votes())),
+            staged_set: None,
         }
     }
 
@@ -207,7 +214,8 @@ impl Store {
             })?,
             (Some(_), None) => {}
             (None, _) => {
-                self.releases.push(StoredRelease::create_directory(self.get_release_path(offered), metadata)?);
+                self.releases
+                    .push(StoredRelease::create_directory(self.get_release_path(offered), metadata)?);
                 info!(release = %offered, "fetching a release");
             }
         }
@@ -278,7 +286,7 @@ impl Store {
     pub fn import_release(&mut self, file: &mut (impl Read + Seek)) -> Result<ReleaseId, ReleaseError> {
         let metadata = Metadata { signed_header: SignedHeader::read_file(file)?, activation: None };
         metadata.check_signatures(&self.device.recovery_key)?;
-        metadata.signed_header.header.find_executable(self.device.target)?;
+        metadata.signed_header.header.find_executable(self.device.get_target()?)?;
         let offered = metadata.signed_header.header.compute_id();
         if let Some(index) = self.find_index(offered) {
             self.releases[index].import_blocks(file)?;
@@ -311,7 +319,8 @@ impl Store {
     /// Durably makes the decided release the one that every later start runs, and returns its executable.
     pub fn commit_successor(&self) -> io::Result<PathBuf> {
         let release = self.find_successor().ok_or(io::ErrorKind::NotFound)?;
-        let link = tempfile::Builder::new().make_in(&self.directory, |link| symlink(release.id.to_string(), link))?;
+        let link = tempfile::Builder::new()
+            .make_in(&self.directory, |link| symlink(release.id.to_string(), link))?;
         link.persist(self.directory.join(CURRENT_NAME))?;
         for directory in self.directory.ancestors().take(2) {
             File::open(directory)?.sync_all()?;

@@ -29,7 +29,8 @@ pub(crate) struct Metadata {
 impl Metadata {
     pub fn check_signatures(&self, recovery_key: &PublicKey) -> Result<(), ReleaseError> {
         self.signed_header.check_signature(recovery_key)?;
-        let is_valid = self.activation.as_ref().is_none_or(|signed| signed.is_valid(&self.signed_header.header));
+        let is_valid =
+            self.activation.as_ref().is_none_or(|signed| signed.is_valid(&self.signed_header.header));
         is_valid.then_some(()).ok_or(ReleaseError::BadActivation)
     }
 
@@ -90,8 +91,15 @@ impl StoredRelease {
         let blocks = blocks.or_else(|_| File::open(&path))?;
         let header = &metadata.signed_header.header;
         let (id, next_block_hash) = (header.compute_id(), header.first_block_hash);
-        let mut release =
-            Self { directory, id, metadata, stored_block_count: 0, check_result: None, blocks, next_block_hash };
+        let mut release = Self {
+            directory,
+            id,
+            metadata,
+            stored_block_count: 0,
+            check_result: None,
+            blocks,
+            next_block_hash,
+        };
         while let Ok(block) = release.read_block(release.stored_block_count)
             && release.is_next_block(&block)
         {
@@ -165,7 +173,8 @@ impl StoredRelease {
         }
         self.blocks.sync_all()?;
         replace_file(&self.directory, EXECUTABLE_NAME, |file| {
-            let (mut decoder, payload_bytes) = (DeflateDecoder::new(&*file), (BLOCK_BYTES - HASH_BYTES) as u64);
+            let (mut decoder, payload_bytes) =
+                (DeflateDecoder::new(&*file), (BLOCK_BYTES - HASH_BYTES) as u64);
             let (mut offset, end) = (start, start + entry.compressed_byte_count);
             while offset < end {
                 let block = self.read_block((offset / payload_bytes) as u32)?;

@@ -13,6 +13,7 @@ mod manifest;
 mod metrics;
 mod pubsub;
 mod query;
+mod release;
 mod start;
 mod status;
 mod submissions;
@@ -55,6 +56,7 @@ fn collect_routes() -> Routes {
         .merge(claims::build_routes())
         .merge(pubsub::build_routes())
         .merge(manifest::build_routes())
+        .merge(release::build_routes())
         .merge(start::build_routes())
         .merge(archive::build_routes())
         .merge(status::build_routes())

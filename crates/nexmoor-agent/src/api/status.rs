@@ -83,6 +83,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
     let mut report = StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
         release: env!("CARGO_PKG_VERSION").into(),
+        upgrade: driver.releases.get_status().into(),
         manifest_version: mesh.get_manifest().version,
         log_id: driver.agent.get_log_id().map(|log_id| log_id.to_string()),
         update: driver.report_update(),

@@ -55,6 +55,16 @@ impl Store {
             TryLockError::WouldBlock => FileError::new(path, "another agent is using this data directory"),
             TryLockError::Error(error) => FileError::new(path, format!("flock failed: {error}")),
         })?;
+        Self::read_directory(directory, path)
+    }
+
+    /// Returns the newest intact state at `path`, while another agent may hold the lock and write.
+    pub fn read_state(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+        let directory = File::open(path).map_err(|error| FileError::new(path, error))?;
+        Ok(Self::read_directory(directory, path)?.1.state)
+    }
+
+    fn read_directory(directory: File, path: &Path) -> Result<(Self, Recovery), FileError> {
         let mut store = Self {
             directory,
             sequence: 0,

@@ -7,6 +7,7 @@ mod command;
 mod device_name;
 mod mesh;
 mod pubsub;
+mod release;
 mod start;
 mod status;
 mod submission;
@@ -31,6 +32,7 @@ pub use self::pubsub::{
     DeliveryReport, PublicationReport, ReadOptions, SubscriptionReport, TagList, TagReport, ValueEncoding,
     VersionReport,
 };
+pub use self::release::{ActivationRequest, ReleaseReport, StagingReport, UpgradeReport};
 pub use self::start::{DeviceDiskReport, DiskPollOptions, DiskPollReport, LogReport, StartRequest};
 pub use self::status::{
     CommitteeReport, CommitteeRole, NeighborReport, OperatorReport, ParameterReport, Problem, RefusalReport,

@@ -13,6 +13,9 @@ pub struct StatusReport {
     pub device: DeviceName,
     /// The version of the agent's software.
     pub release: String,
+    /// The signed releases that the device holds.
+    #[serde(default)]
+    pub upgrade: super::UpgradeReport,
     /// The version of the manifest in use.
     pub manifest_version: u32,
     /// The id of the mesh's log, as 40 hexadecimal digits, or null until this device has learned of its start.

@@ -56,6 +56,11 @@ pub(super) fn read_link_version(frame: &HandshakeFrame) -> Option<u8> {
     if frame[0] == UNVERSIONED_INITIATION_TAG { Some(4) } else { frame[0].checked_sub(INITIATION_TAG_BASE) }
 }
 
+/// Returns whether `frame` has the form of an initiation of any link version.
+pub fn is_initiation(frame: &[u8]) -> bool {
+    frame.try_into().ok().and_then(read_link_version).is_some()
+}
+
 /// Supplies snow's default primitives, with a BLAKE3 output stream as the random number generator.
 #[derive(Clone)]
 struct SeededResolver(blake3::OutputReader);

@@ -33,7 +33,7 @@ use alloc::vec::Vec;
 
 pub use budget::compute_airtime_budget;
 use handshake::Identity;
-pub use handshake::{LINK_VERSION, derive_link_public_key};
+pub use handshake::{LINK_VERSION, derive_link_public_key, is_initiation};
 use pacer::Pacer;
 pub use pacer::estimate_occupancy;
 use peer::Peer;

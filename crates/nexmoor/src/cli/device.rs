@@ -6,8 +6,8 @@ use clap::{Parser, Subcommand};
 use nexmoor_core::stage::Registry;
 
 use super::{
-    Cli, Context, Outcome, agent, answer, claim, publish, report, report_outcome, status, submit, subscribe,
-    update_manifest,
+    Cli, Context, Outcome, agent, answer, claim, publish, report, report_outcome, stage_release, status,
+    submit, subscribe, update_manifest,
 };
 
 #[derive(Subcommand)]
@@ -30,6 +30,8 @@ pub(super) enum DeviceCommand {
     Subscribe(subscribe::Arguments),
     /// Hand a new plan to any agent, which spreads it to the mesh
     UpdateManifest(update_manifest::Arguments),
+    /// Hand a signed release to any agent, which spreads it to the mesh, or print how far it has spread
+    StageRelease(stage_release::Arguments),
 }
 
 impl DeviceCommand {
@@ -43,6 +45,7 @@ impl DeviceCommand {
             Self::Status(arguments) => status::run_command(arguments, context),
             Self::Publish(arguments) => publish::run_command(arguments, context),
             Self::Subscribe(arguments) => subscribe::run_command(arguments, context),
+            Self::StageRelease(arguments) => stage_release::run_command(arguments, context),
             Self::UpdateManifest(arguments) => update_manifest::run_command(arguments, context),
         }
     }

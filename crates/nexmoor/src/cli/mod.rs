@@ -11,6 +11,7 @@ mod device;
 mod epoch_values;
 mod publish;
 mod report;
+mod stage_release;
 mod status;
 mod submit;
 mod subscribe;

@@ -59,6 +59,7 @@ fn format_status(status: &StatusReport) -> String {
         format!("parameters: {}", format_list(parameters)),
         format!("neighbors: {}", format_list(status.neighbors.iter().map(format_neighbor))),
     ];
+    lines.extend(super::stage_release::format_upgrade(&status.upgrade));
     for (label, committee) in [("replicas", &status.replicas), ("council", &status.council)] {
         if let Some(CommitteeReport { members, quorum, .. }) = committee {
             lines.push(format!("{label}: {} (quorum {quorum})", format_devices(members)));

@@ -25,6 +25,7 @@ mod operator_commands;
 mod power_failure;
 mod pubsub;
 mod refused_writes;
+mod releases;
 mod request_limits;
 mod standby_links;
 mod submissions;

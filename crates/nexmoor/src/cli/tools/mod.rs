@@ -1,5 +1,6 @@
 //! The full command: the subcommands of a workstation, and those of a device.
 
+mod activate_release;
 mod check;
 mod cluster;
 mod completions;
@@ -16,6 +17,7 @@ mod plan_directory;
 mod rotate_key;
 mod search;
 mod set_parameter;
+mod sign_release;
 mod simulate;
 mod solve;
 mod spinner;
@@ -45,6 +47,10 @@ enum Command {
     Resume(suspend::Arguments),
     /// Replace the daily key or the operator key of a plan, for `update-manifest` to spread
     RotateKey(rotate_key::Arguments),
+    /// Pack new executables into a release, and sign it with the recovery key
+    SignRelease(sign_release::Arguments),
+    /// Make all devices switch to the staged release between two rounds
+    ActivateRelease(activate_release::Arguments),
     /// Store every binding round in a SQLite ledger, through any agent
     Record(ledger::RecordArguments),
     /// Write a ledger as CSV, by device, farm or cycle
@@ -83,6 +89,8 @@ impl Command {
             Self::Suspend(arguments) => suspend::run_command(suspend::Change::Suspend, arguments, context),
             Self::Resume(arguments) => suspend::run_command(suspend::Change::Resume, arguments, context),
             Self::RotateKey(arguments) => rotate_key::run_command(arguments, context),
+            Self::SignRelease(arguments) => sign_release::run_command(arguments, context),
+            Self::ActivateRelease(arguments) => activate_release::run_command(arguments, context),
             Self::Record(arguments) => ledger::record_rounds(arguments, context),
             Self::Export(arguments) => ledger::export_ledger(arguments, context),
             Self::Verify(arguments) => ledger::verify_ledger(arguments, context),

@@ -117,6 +117,20 @@ impl PlanDirectory {
         }
     }
 
+    /// As [`Self::read_plan`], but a directory without a plan is an error.
+    pub(super) fn read_existing_plan(&self) -> anyhow::Result<(SigningKey, Manifest)> {
+        self.read_plan()?.with_context(|| {
+            format!("{} holds no plan; pass the output directory of `nexmoor plan`", self.path.display())
+        })
+    }
+
+    /// Returns `given_path`, or else the file in this directory that may hold the recovery key.
+    pub(super) fn find_recovery_key_path(&self, given_path: Option<PathBuf>) -> PathBuf {
+        let path = given_path.or(Some(self.get_key_path(KeyRole::Recovery)).filter(|path| path.exists()));
+        // In a mesh without an operator certificate, operator.key is also the recovery key.
+        path.unwrap_or(self.get_key_path(KeyRole::Operator))
+    }
+
     /// Returns the manifest of `version`, which is `latest` or one in the archive.
     pub(super) fn read_version(&self, latest: &Manifest, version: u32) -> anyhow::Result<Manifest> {
         if version == latest.version {

@@ -92,14 +92,10 @@ fn fetch_status(connection: &ConnectionArguments) -> anyhow::Result<StatusReport
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let Arguments { key, plan_directory, recovery_key, drop_parameters, connection } = arguments;
     let directory = PlanDirectory::open(&plan_directory)?;
-    let recovery_path = match key {
-        RotatedKey::Daily => None,
-        RotatedKey::Operator => {
-            recovery_key.or(Some(directory.get_key_path(KeyRole::Recovery)).filter(|path| path.exists()))
-        }
-    };
-    // In a mesh without an operator certificate, operator.key is also the recovery key.
-    let signing_key = read_operator_key(&recovery_path.unwrap_or(directory.get_key_path(KeyRole::Operator)))?;
+    let signing_key = read_operator_key(&match key {
+        RotatedKey::Daily => directory.get_key_path(KeyRole::Operator),
+        RotatedKey::Operator => directory.find_recovery_key_path(recovery_key),
+    })?;
     let previous =
         DeviceDirectory::new(&plan_directory).read_manifest(signing_key.verifying_key().as_bytes())?;
 

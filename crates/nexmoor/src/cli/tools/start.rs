@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context as _, ensure};
+use anyhow::ensure;
 use nexmoor_agent::{StartedLog, get_start_timeout, start_mesh};
 use nexmoor_core::Mesh;
 
@@ -34,9 +34,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         );
     }
     let directory = PlanDirectory::open(&path)?;
-    let (operator_key, manifest) = directory.read_plan()?.with_context(|| {
-        format!("{} holds no plan; pass the output directory of `nexmoor plan`", path.display())
-    })?;
+    let (operator_key, manifest) = directory.read_existing_plan()?;
     let (version, mesh) = (manifest.version, Mesh::new(manifest)?);
     let timeout = timeout_s.map_or_else(|| get_start_timeout(&mesh), Duration::from_secs_f64);
     let StartedLog { log_id, is_new, admitted_count } = connection
