@@ -55,13 +55,20 @@ class Trial:
     def call_agent(self, name: str, path: str, body: object = None) -> dict[str, Any]:
         """Returns an empty document while the agent restarts or refuses."""
         content = None if body is None else json.dumps(body).encode()
-        request = Request(f"http://127.0.0.1:{self.ports[name]}{path}", content, {"Content-Type": "application/json"})
+        request = Request(
+            f"http://127.0.0.1:{self.ports[name]}{path}", content, {"Content-Type": "application/json"}
+        )
         with suppress(OSError), urlopen(request, timeout=5) as response:
             return json.load(response)
         return {}
 
     def start_agent(self, name: str) -> None:
-        command = [self.binary, "agent", f"plan/devices/{name}", f"--api-address=127.0.0.1:{self.ports[name]}"]
+        command = [
+            self.binary,
+            "agent",
+            f"plan/devices/{name}",
+            f"--api-address=127.0.0.1:{self.ports[name]}",
+        ]
         with (self.directory / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log)
 
@@ -95,7 +102,10 @@ class Trial:
     def select_off_devices(self, count: int, seed: int) -> list[str]:
         """Returns devices without which the others stay connected."""
         links = csv.DictReader((self.directory / "input" / "links.csv").read_text().splitlines())
-        graph, generator = networkx.Graph((row["node_a"], row["node_b"]) for row in links), random.Random(seed)
+        graph, generator = (
+            networkx.Graph((row["node_a"], row["node_b"]) for row in links),
+            random.Random(seed),
+        )
         while True:
             names = generator.sample(sorted(self.ports.keys() - {self.office}), count)
             if networkx.is_connected(graph.subgraph(graph.nodes - names)):

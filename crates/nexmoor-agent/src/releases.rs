@@ -76,7 +76,7 @@ fn build_environment(agent: &Agent, now: nexmoor_core::Instant) -> Environment {
         manifest_version: manifest.version,
         device_count: manifest.devices.len() as u32,
         node: node.to_index() as u32,
-        neighbors: mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node.to_index() as u32).collect(),
+        neighbors: mesh.get_peers(node).iter().map(|neighbor| neighbor.node.to_index() as u32).collect(),
         radio: Radio {
             max_frame_bytes: radio.max_frame_bytes,
             frame_overhead_bytes: radio.frame_overhead_bytes,
