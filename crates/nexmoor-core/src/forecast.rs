@@ -1,4 +1,5 @@
-//! Carries the forecast of a window's inputs up the tree, and the root's guess back to the sites that summarize.
+//! Carries each region's forecast of a window's inputs to the root, and the root's guess back to the sites that summarize.
+//! A region's leader computes the forecast from the early batches of its shards.
 //!
 //! Nothing here is certified or repeated: a wrong or lost message only makes the round run its phases.
 
@@ -7,6 +8,7 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::log::compute_early_lead;
 use crate::runtime::Runtime;
 use crate::speculation::{build_guess, compute_forecast, find_speculation, limit_guess, merge_forecasts};
 use crate::time::Duration;
@@ -14,6 +16,9 @@ use crate::timer::Timer;
 use crate::transport::Audience;
 use crate::wire::{Guess, InputForecast, Reading, Record, RequestBody};
 use crate::{NodeId, ZoneId};
+
+/// A region forecasts as soon as it holds the readings of one in this many devices of each shard.
+const MIN_SAMPLE_DIVISOR: usize = 8;
 
 /// The guess that a proposer has sent for a cycle.
 pub(crate) struct ReceivedGuess {
@@ -49,11 +54,6 @@ fn has_forecasts(environment: &Environment) -> bool {
         && (0..environment.stages.len()).any(|index| find_speculation(environment, index).is_some())
 }
 
-/// Returns how long before the window's end the shards forecast. The guess has to overtake the last records.
-fn compute_lead(environment: &Environment) -> Duration {
-    (environment.timing.get_crossing_time() * 2).min(environment.get_cycle_position().window * 2 / 5)
-}
-
 /// Returns whether `offset` has passed since the start of the cycle.
 fn poll_offset(environment: &mut Environment, timer: Timer, offset: Duration) -> bool {
     environment.poll_deadline(
@@ -72,7 +72,7 @@ fn needs_forecast(runtime: &Runtime) -> bool {
 /// Returns whether the summary of a full poll waits for the root's guess, which it does for a few seconds if it needs one.
 pub(crate) fn poll_guess_wait(runtime: &mut Runtime) -> bool {
     let position = runtime.environment.get_cycle_position();
-    let end = position.window + compute_lead(&runtime.environment) * 3 / 2;
+    let end = position.window + compute_early_lead(&runtime.environment) * 6 / 5;
     has_forecasts(&runtime.environment)
         && needs_forecast(runtime)
         && !position.is_in_window
@@ -93,39 +93,52 @@ fn is_left_out(runtime: &Runtime, node: NodeId) -> bool {
     })
 }
 
+/// Returns the values of `record` if they are a reading of this window.
+fn find_current_values<'a>(environment: &Environment, record: Option<&'a Record>) -> Option<&'a [f64]> {
+    let reading = &record?.input.as_ref()?.reading;
+    reading.values.as_deref().filter(|_| is_current(environment, reading))
+}
+
+/// Returns the forecast of `region` from its decided table and the records that `find_record` returns.
+fn forecast_region<'a>(
+    runtime: &Runtime,
+    region: ZoneId,
+    find_record: impl Fn(NodeId) -> Option<&'a Record>,
+) -> Option<InputForecast> {
+    let (environment, mesh, table) =
+        (&runtime.environment, &runtime.environment.mesh, runtime.find_decided_table(region)?);
+    let forecast_shard = |shard: &ZoneId| {
+        let nodes = mesh.get_zone_nodes(*shard).iter().filter(|node| {
+            !is_left_out(runtime, **node)
+                && !find_record(**node).is_some_and(|record| record.proves_fault(mesh))
+        });
+        let inputs = nodes.map(|&node| {
+            let decided =
+                table.get_entry(mesh, node).input.as_ref().and_then(|input| input.values.as_deref());
+            (node, decided, find_current_values(environment, find_record(node)))
+        });
+        compute_forecast(environment, inputs)
+    };
+    let forecasts = Vec::from_iter(mesh.get_region_shards(region).iter().map(forecast_shard));
+    Some(merge_forecasts(environment, &Vec::from_iter(&forecasts)))
+}
+
 /// The messages of one cycle.
 #[derive(Default)]
 struct Exchange {
     cycle: u64,
-    /// The forecasts of shards, and those of regions. A region of one shard is both.
-    forecasts: [BTreeMap<ZoneId, InputForecast>; 2],
+    /// By region.
+    forecasts: BTreeMap<ZoneId, InputForecast>,
     sent_zones: BTreeSet<ZoneId>,
     sent_guess: Option<Guess>,
 }
 
 #[derive(Default)]
 pub(crate) struct Forecaster {
-    /// At a collecting site: each device's latest reading of an earlier cycle, and its latest reading.
-    readings: BTreeMap<NodeId, (Option<Reading>, Reading)>,
-    /// The devices whose latest record proves a fault, so that the round will exclude them.
-    faulty_nodes: BTreeSet<NodeId>,
     exchange: Exchange,
 }
 
 impl Forecaster {
-    /// Notes a verified record at a collecting site.
-    pub fn note_record(&mut self, environment: &Environment, record: Option<&Record>) {
-        let Some(record) = record else { return };
-        let held = self.readings.remove(&record.node);
-        let previous = held.and_then(
-            |(previous, latest)| if is_current(environment, &latest) { previous } else { Some(latest) },
-        );
-        self.faulty_nodes.remove(&record.node);
-        self.faulty_nodes.extend(record.proves_fault(&environment.mesh).then_some(record.node));
-        let input = record.input.as_ref().filter(|_| !self.faulty_nodes.contains(&record.node));
-        self.readings.extend(input.map(|input| (record.node, (previous, input.reading.clone()))));
-    }
-
     /// Returns the exchange of the cycle whose scheduled round is still to come.
     fn find_exchange(&mut self, runtime: &Runtime) -> Option<&mut Exchange> {
         let cycle = find_open_cycle(runtime)?;
@@ -135,7 +148,7 @@ impl Forecaster {
         Some(&mut self.exchange)
     }
 
-    /// Keeps the forecast of `zone`, if `author` leads that shard or region.
+    /// Keeps the forecast of `zone`, if `author` leads that region.
     pub fn handle_forecast(
         &mut self,
         runtime: &Runtime,
@@ -143,88 +156,22 @@ impl Forecaster {
         (zone, cycle): (ZoneId, u64),
         forecast: &InputForecast,
     ) -> Option<()> {
-        let configuration = runtime.get_configuration();
-        let (level, members) = match configuration.collecting_sites.get(&zone) {
-            Some(site) => (0, site.members.clone()),
-            None => (1, configuration.get_sites(&runtime.environment.mesh, zone).list_members()),
-        };
+        let members = runtime.get_configuration().get_sites(&runtime.environment.mesh, zone).list_members();
         let exchange = self.find_exchange(runtime).filter(|exchange| exchange.cycle == cycle)?;
         // A later member stands in only where the first has sent nothing.
         if members.first() == Some(&author)
-            || (members.contains(&author) && !exchange.forecasts[level].contains_key(&zone))
+            || (members.contains(&author) && !exchange.forecasts.contains_key(&zone))
         {
-            exchange.forecasts[level].insert(zone, forecast.clone());
+            exchange.forecasts.insert(zone, forecast.clone());
         }
         Some(())
-    }
-
-    fn send_forecast(
-        &mut self,
-        runtime: &mut Runtime,
-        zone: ZoneId,
-        forecast: InputForecast,
-        parents: &[NodeId],
-    ) {
-        self.exchange.sent_zones.insert(zone);
-        let body = RequestBody::Forecast { zone, cycle: self.exchange.cycle, forecast };
-        let request = runtime.sign_request(Digest::default(), body);
-        // The way on which the parent's poll has arrived is known to work.
-        runtime.send_item(Audience::Each, runtime.select_leader(parents).as_slice(), &request);
-    }
-
-    fn forecast_shard(&self, runtime: &Runtime, shard: ZoneId) -> InputForecast {
-        let environment = &runtime.environment;
-        let nodes = environment.mesh.get_zone_nodes(shard).iter();
-        let nodes = nodes.filter(|node| !is_left_out(runtime, **node) && !self.faulty_nodes.contains(node));
-        let inputs = nodes.map(|node| match self.readings.get(node) {
-            Some((previous, latest)) if is_current(environment, latest) => (
-                *node,
-                previous.as_ref().and_then(|reading| reading.values.as_deref()),
-                latest.values.as_deref(),
-            ),
-            held => (*node, held.and_then(|(_, latest)| latest.values.as_deref()), None),
-        });
-        compute_forecast(environment, inputs)
-    }
-
-    /// Merges the shards' forecasts. The table and the records that `find_record` returns stand for any that is lacking.
-    fn forecast_region<'a>(
-        &self,
-        runtime: &Runtime,
-        region: ZoneId,
-        find_record: impl Fn(ZoneId, NodeId) -> Option<&'a Record>,
-    ) -> Option<InputForecast> {
-        let (environment, mesh, table) =
-            (&runtime.environment, &runtime.environment.mesh, runtime.find_decided_table(region)?);
-        let (shards, forecasts) = (mesh.get_region_shards(region), &self.exchange.forecasts[0]);
-        let lacking = shards.iter().filter(|shard| !forecasts.contains_key(shard));
-        let nodes = lacking
-            .flat_map(|shard| mesh.get_zone_nodes(*shard))
-            .filter(|node| !is_left_out(runtime, **node));
-        let inputs = nodes.map(|&node| {
-            let decided =
-                table.get_entry(mesh, node).input.as_ref().and_then(|input| input.values.as_deref());
-            let reading = find_record(region, node).and_then(|record| Some(&record.input.as_ref()?.reading));
-            (
-                node,
-                decided,
-                reading
-                    .filter(|reading| is_current(environment, reading))
-                    .and_then(|reading| reading.values.as_deref()),
-            )
-        });
-        let rest = compute_forecast(environment, inputs);
-        Some(merge_forecasts(
-            environment,
-            &Vec::from_iter(shards.iter().filter_map(|shard| forecasts.get(shard)).chain([&rest])),
-        ))
     }
 
     /// Sends the guess to the computing sites, once every region's forecast has arrived.
     fn send_guess(&mut self, runtime: &mut Runtime) -> Option<()> {
         let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
         let forecasts =
-            environment.mesh.get_regions().iter().map(|region| self.exchange.forecasts[1].get(region));
+            environment.mesh.get_regions().iter().map(|region| self.exchange.forecasts.get(region));
         let forecast = merge_forecasts(environment, &forecasts.collect::<Option<Vec<_>>>()?);
         let guess = build_guess(
             environment,
@@ -255,26 +202,33 @@ impl Forecaster {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
         has_forecasts(&runtime.environment).then_some(())?;
         self.find_exchange(runtime)?;
-        let (position, lead) = (runtime.environment.get_cycle_position(), compute_lead(&runtime.environment));
+        let (position, lead) =
+            (runtime.environment.get_cycle_position(), compute_early_lead(&runtime.environment));
         poll_offset(&mut runtime.environment, Timer::Forecast, position.window - lead).then_some(())?;
         let region_end =
-            if needs_forecast(runtime) { position.window + lead / 2 } else { position.window - lead / 4 };
-        for (shard, site) in configuration.collecting_sites.iter().filter(|_| position.is_in_window) {
-            if !self.exchange.sent_zones.contains(shard) && runtime.find_rank(&site.members) == Some(0) {
-                let parents = configuration.get_sites(&mesh, mesh.get_shard_region(*shard)).list_members();
-                self.send_forecast(runtime, *shard, self.forecast_shard(runtime, *shard), &parents);
-            }
-        }
+            if needs_forecast(runtime) { position.window + lead / 3 } else { position.window - lead * 2 / 5 };
         for (region, sites) in mesh.get_regions().iter().zip(&configuration.regions) {
-            let is_heard = |shard: &ZoneId| shard == region || self.exchange.forecasts[0].contains_key(shard);
+            let has_sample = |shard: &ZoneId| {
+                let nodes = mesh.get_zone_nodes(*shard);
+                let has_reading = |node: &&NodeId| {
+                    find_current_values(&runtime.environment, find_record(*region, **node)).is_some()
+                };
+                shard == region
+                    || nodes.iter().filter(has_reading).count() * MIN_SAMPLE_DIVISOR >= nodes.len()
+            };
             if !self.exchange.sent_zones.contains(region)
                 && position.elapsed < position.window + lead
                 && runtime.find_rank(&sites.list_members()) == Some(0)
-                && (mesh.get_region_shards(*region).iter().all(is_heard)
+                && (mesh.get_region_shards(*region).iter().all(has_sample)
                     || poll_offset(&mut runtime.environment, Timer::Forecast, region_end))
-                && let Some(forecast) = self.forecast_region(runtime, *region, &find_record)
+                && let Some(forecast) = forecast_region(runtime, *region, |node| find_record(*region, node))
             {
-                self.send_forecast(runtime, *region, forecast, &configuration.list_proposers());
+                self.exchange.sent_zones.insert(*region);
+                let body = RequestBody::Forecast { zone: *region, cycle: self.exchange.cycle, forecast };
+                let request = runtime.sign_request(Digest::default(), body);
+                // The way on which the root's request has arrived is known to work.
+                let proposer = runtime.select_leader(&configuration.list_proposers());
+                runtime.send_item(Audience::Each, proposer.as_slice(), &request);
             }
         }
         self.send_guess(runtime)

@@ -114,7 +114,12 @@ impl Neighbor {
             if !self.has_wrong_answer {
                 let position = environment.get_cycle_position();
                 let remaining = position.period.saturating_sub(position.elapsed).min(MAX_CHALLENGE_INTERVAL);
-                let jitter = environment.generate_jitter(environment.timing.get_timeout(0));
+                // Until its test, a neighbor that has turned corrupt loses what it relays. Busy neighborhoods need longer.
+                let link_count =
+                    [environment.node, self.node].map(|node| environment.mesh.get_neighbors(node).len());
+                let range =
+                    environment.timing.get_timeout(0) * link_count[0].max(link_count[1]).min(12) as u32 / 12;
+                let jitter = environment.generate_jitter(range);
                 self.next_challenge = Some(environment.now + remaining + jitter);
             }
             environment.request_pass();

@@ -10,7 +10,7 @@ use super::chunks::{AttestedChunk, ChunkStore};
 use super::references::Reference;
 use super::time_checks::{build_batch_clock, is_batch_signable};
 use crate::clock::{poll_time_check, refuse_time};
-use crate::crypto::Digest;
+use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::feedback::NextState;
 use crate::log::{find_expired_cycle, rank_batch};
@@ -21,6 +21,23 @@ use crate::wire::{
     Item, NodeSet, PackedShardBatch, Record, RecordChunk, Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
+
+/// A longer delta goes only to the summarizing members. The others fetch the decided one after the round.
+const MAX_PUSHED_DELTA_BYTES: usize = 200;
+/// The most shard batches on which a delta builds.
+pub(super) const MAX_BASE_COUNT: usize = 64;
+
+/// Returns whether the leader sends the `delta` of an [`Item::Batch`] to every member.
+pub(super) fn is_for_every_member(delta: &[u8]) -> bool {
+    delta.len() <= MAX_PUSHED_DELTA_BYTES && delta.first().is_none_or(|base_count| *base_count == 0)
+}
+
+/// Returns the table on which a delta of `round` builds: `decided`, with the records of each of `chunks` in turn.
+fn build_base(mesh: &Mesh, round: Round, decided: &Table, chunks: &[Arc<AttestedChunk>]) -> Table {
+    chunks
+        .iter()
+        .fold(decided.clone(), |table, chunk| table.apply_records(mesh, round, None, &chunk.batch.records))
+}
 
 /// Returns the table of `round` that takes the later entries of `others`, which follow from `base`, and then applies `records`.
 /// Those are of distinct devices.
@@ -47,6 +64,8 @@ pub(super) struct HeldBatch {
     pub record_count: u32,
     absent_count: usize,
     arrival: Instant,
+    /// The delta with which it has arrived, unless every member has been sent that.
+    pub unshared_delta: Option<Vec<u8>>,
 }
 
 impl HeldBatch {
@@ -138,7 +157,7 @@ impl Batches {
     }
 
     /// Votes for the batch of the `merged` batches and the records in `selection`, once its table is durable. Refuses it
-    /// at the leader's limit of tables. A member of another site only stores the table, and then needs no delta.
+    /// at the leader's limit of tables.
     pub fn handle_sign_batch(
         &mut self,
         runtime: &mut Runtime,
@@ -188,18 +207,31 @@ impl Batches {
         if (statement, header.leader) != (request.statement, request.author) {
             return Verdict::Done;
         }
-        let configuration = runtime.get_configuration();
-        let is_signer = configuration
-            .get_sites(&mesh, *region)
-            .find_site(header.leader)
-            .is_some_and(|site| site.contains(runtime.environment.node));
         let tables = &mut runtime.store.modify_state().member.tables;
         match tables.insert_table(Arc::new(table), *region, *round, Some(header.leader)) {
-            _ if !is_signer => {}
             true => runtime.send_durable_vote(request.author, statement),
             false => runtime.send_confirmation(request.author, statement, ConfirmationStatus::Unable),
         }
         Verdict::Done
+    }
+
+    /// Returns the table of `batch` from the `decided` one and the `delta` of its item.
+    fn apply_delta(
+        &self,
+        mesh: &Mesh,
+        decided: &Table,
+        batch: &Batch,
+        delta: &[u8],
+    ) -> Result<Table, Verdict> {
+        let lacking = || Verdict::Lacking(Vec::from([Dependency::Batch(batch.table)]));
+        if delta.is_empty() {
+            return Err(lacking());
+        }
+        let parts = postcard::take_from_bytes::<Vec<ChunkId>>(delta).ok();
+        let (ids, delta) = parts.filter(|(ids, _)| ids.len() <= MAX_BASE_COUNT).ok_or(Verdict::Garbled)?;
+        let chunks = ids.iter().map(|id| self.chunks.find_attested(*id).cloned()).collect::<Option<Vec<_>>>();
+        let table = build_base(mesh, batch.round, decided, &chunks.ok_or_else(lacking)?).apply_delta(delta);
+        table.filter(|table| table.get_digest() == batch.table).ok_or(Verdict::Garbled)
     }
 
     /// Stores the table of a certified batch.
@@ -217,9 +249,13 @@ impl Batches {
         let Some(base) = runtime.find_decided_table(self.region).filter(|_| batch.round == self.round) else {
             return Verdict::Deferred;
         };
-        if delta.is_empty() && runtime.find_table(self.region, batch.table).is_none() {
-            return Verdict::Lacking(Vec::from([Dependency::Batch(batch.table)]));
-        }
+        let table = match runtime.find_table(self.region, batch.table) {
+            Some(table) => table.clone(),
+            None => match self.apply_delta(&environment.mesh, base, batch, delta) {
+                Ok(table) => Arc::new(table),
+                Err(verdict) => return verdict,
+            },
+        };
         let sites = configuration.get_sites(&environment.mesh, self.region);
         let verify = |(site_index, site)| {
             Some((
@@ -230,13 +266,6 @@ impl Batches {
         };
         let Some((site_index, batch)) = sites.0.iter().enumerate().find_map(verify) else {
             return Verdict::Garbled;
-        };
-        let table = match runtime.find_table(self.region, batch.table) {
-            Some(table) => table.clone(),
-            None => match base.apply_delta(delta).filter(|table| table.get_digest() == batch.table) {
-                Some(table) => Arc::new(table),
-                None => return Verdict::Garbled,
-            },
         };
         let (record_count, leader) =
             (table.count_records(&environment.mesh, self.round, base), Some(batch.header.leader));
@@ -255,6 +284,7 @@ impl Batches {
                 record_count,
                 absent_count,
                 arrival: runtime.environment.now,
+                unshared_delta: (!is_for_every_member(delta)).then(|| delta.to_vec()),
             });
         }
         Verdict::Done
@@ -286,14 +316,19 @@ impl Batches {
 
     /// Returns the certified batch with `digest` and its delta.
     pub fn find_item(&self, runtime: &Runtime, digest: Digest) -> Option<Item> {
-        build_item(runtime, self.find_batch(&runtime.environment.mesh, digest)?)
+        build_item(runtime, self.find_batch(&runtime.environment.mesh, digest)?, &[])
     }
 }
 
-/// Returns `batch`, which is for the next round and whose table is stored, with its delta.
-pub(super) fn build_item(runtime: &Runtime, batch: &Certified<Batch>) -> Option<Item> {
-    let delta = runtime
-        .find_table(batch.region, batch.table)?
-        .encode_delta(runtime.find_decided_table(batch.region)?);
+/// Returns `batch`, which is for the next round and whose table is stored, with its delta for a member that holds `chunks`.
+pub(super) fn build_item(
+    runtime: &Runtime,
+    batch: &Certified<Batch>,
+    chunks: &[Arc<AttestedChunk>],
+) -> Option<Item> {
+    let base =
+        build_base(&runtime.environment.mesh, batch.round, runtime.find_decided_table(batch.region)?, chunks);
+    let mut delta = encode_value(&Vec::from_iter(chunks.iter().map(|chunk| chunk.get_id())));
+    delta.extend(runtime.find_table(batch.region, batch.table)?.encode_delta(&base));
     Some(Item::Batch(batch.to_certificate(), delta))
 }

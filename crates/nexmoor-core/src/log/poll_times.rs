@@ -3,7 +3,7 @@
 use crate::environment::Environment;
 use crate::time::Duration;
 use crate::wire::{Proposal, UsedCycles};
-use crate::{Instant, Mesh};
+use crate::{Instant, Mesh, ZoneId};
 
 /// Returns the share of the workflow's deadline that a full poll may spend on late records.
 pub(crate) fn get_grace_limit(mesh: &Mesh) -> Duration {
@@ -57,10 +57,20 @@ pub(super) fn get_shard_grace(environment: &Environment, transit_time: Duration)
         .clamp(get_path_time(environment, transit_time), transit_time * 4)
 }
 
-/// When a collecting site polls its devices, and when it stops waiting for them.
+/// Returns how long before the window's end the first early batch of a region closes. The guess that follows from the early
+/// batches has to overtake the last records.
+pub(crate) fn compute_early_lead(environment: &Environment) -> Duration {
+    (environment.timing.get_crossing_time() * 3).min(environment.get_cycle_position().window / 2)
+}
+
+/// When a collecting site polls its devices, passes their records on, and stops waiting for them.
 #[derive(Clone, Copy)]
 pub(crate) struct PollTimes {
     pub start: Instant,
+    /// The records that have arrived by then leave in the early batch.
+    pub early_time: Instant,
+    /// From then on the leader sends its signers nothing until the batch closes, since it cannot receive while it transmits.
+    pub silence_start: Instant,
     pub earliest_end: Instant,
     /// A record that has not arrived by then is probably lost.
     pub overdue_time: Instant,
@@ -68,18 +78,40 @@ pub(crate) struct PollTimes {
 }
 
 impl PollTimes {
-    /// Returns the times of a poll that ends with the window of `cycle`. A record nearly always arrives within `transit_time`.
-    pub fn new(environment: &Environment, cycle: Option<u64>, transit_time: Duration) -> Self {
-        // The margin is for a further reading from the window's last moment.
-        let margin = get_path_time(environment, transit_time) / 2;
-        let remaining = compute_remaining_time(environment, cycle, margin);
-        let earliest_end = environment.now + remaining;
-        let start = environment.now + remaining.saturating_sub(compute_lead(environment, transit_time));
-        // A poll after the window is the only cause of the records, so it gets the time of a repetition.
-        let (overdue_time, deadline) = match remaining.is_zero() {
-            true => (start + transit_time * 2, start + transit_time * 5),
-            false => (earliest_end + margin, earliest_end + get_shard_grace(environment, transit_time)),
-        };
-        Self { start, earliest_end, overdue_time, deadline }
+    /// Returns the times of a poll of `shard` that ends with the window of `cycle`. A record nearly always arrives within
+    /// `transit_time`.
+    pub fn new(environment: &Environment, shard: ZoneId, cycle: Option<u64>, transit_time: Duration) -> Self {
+        let (margin, now) = (get_path_time(environment, transit_time) / 2, environment.now);
+        let remaining = compute_remaining_time(environment, cycle, Duration::ZERO);
+        let earliest_end = now + remaining;
+        if compute_remaining_time(environment, cycle, margin).is_zero() {
+            // A poll after the window is the only cause of the records, so it gets the time of a repetition.
+            let (overdue_time, deadline) = (now + transit_time * 2, now + transit_time * 5);
+            let (early_time, silence_start) = (Instant(0), Instant::NEVER);
+            return Self { start: now, early_time, silence_start, earliest_end, overdue_time, deadline };
+        }
+        let subtract_lead = |lead: Duration| Instant(earliest_end.0.saturating_sub(lead.as_micros() as u64));
+        // The early batches of one region close in turn, so that they do not collide on the way.
+        let siblings = environment.mesh.get_region_shards(environment.mesh.get_shard_region(shard));
+        let index = siblings.iter().position(|sibling| *sibling == shard).unwrap_or(0);
+        let lead = compute_early_lead(environment);
+        Self {
+            start: subtract_lead(compute_lead(environment, transit_time).max(lead * 6 / 5)),
+            early_time: subtract_lead(lead - lead * index as u32 / (3 * siblings.len().max(1) as u32)),
+            silence_start: subtract_lead(lead / 5),
+            earliest_end,
+            overdue_time: earliest_end + margin * 2,
+            deadline: earliest_end + margin + get_shard_grace(environment, transit_time),
+        }
+    }
+
+    /// Returns whether the poll ends with an input window.
+    pub fn has_window(&self) -> bool {
+        self.silence_start != Instant::NEVER
+    }
+
+    /// Returns when the awaited devices are polled for the last time, and the records of the others leave without theirs.
+    pub fn get_halfway_time(&self) -> Instant {
+        self.overdue_time + (self.deadline - self.overdue_time) / 2
     }
 }

@@ -68,6 +68,11 @@ impl RecordPool {
         self.records.values().map(|pooled| &*pooled.record)
     }
 
+    /// Returns the number of signed records that are in no chunk.
+    pub fn count_unsent(&self) -> usize {
+        self.records.values().filter(|pooled| pooled.chunk.is_none()).count()
+    }
+
     /// Stores `record` unless the held one is provably as new, and returns whether it did.
     pub fn insert_record(&mut self, record: &VerifiedRecord, is_for_recipient: bool) -> bool {
         let (node, version) = (record.node, record.record_version);

@@ -93,7 +93,7 @@ impl SiteMember {
                 .contains(runtime.environment.node)
         {
             self.leader.handle_shard_batch(runtime, &self.batches, &chunk, source);
-            runtime.send_confirmation(source, chunk.digest, ConfirmationStatus::Done);
+            runtime.send_late_confirmation(source, chunk.digest, ConfirmationStatus::Done);
         }
         Verdict::Done
     }
@@ -164,7 +164,8 @@ impl SiteMember {
             }
             _ if !sites.contains(node) => return Verdict::Done,
             RequestBody::SignBatch { header: batch_header, merged, chunks, unheard, .. }
-                if is_from_site && merged.len() <= sites.list_members().len() =>
+                if sites.find_site(node).is_some_and(|site| site.contains(header.author))
+                    && merged.len() <= sites.list_members().len() =>
             {
                 return self.batches.handle_sign_batch(
                     runtime,
@@ -196,6 +197,14 @@ impl SiteMember {
             RequestBody::Offer { .. } if is_from_site => {
                 if self.summarizer.handle_offer(runtime, &self.batches, header.statement).is_none() {
                     return Verdict::Lacking(Vec::from([Dependency::Batch(header.statement)]));
+                }
+                if !header.is_repetition {
+                    runtime.send_late_confirmation(
+                        header.author,
+                        header.statement,
+                        ConfirmationStatus::Working,
+                    );
+                    return Verdict::Done;
                 }
             }
             RequestBody::Summarize { query, .. } if is_from_root => {

@@ -100,7 +100,7 @@ pub(super) enum Action {
     SendChunk(Arc<RecordChunk>),
     /// Tells the root of a coming batch, or with [`RoundTrigger::None`] that none comes.
     SendNotice(RoundTrigger),
-    /// Stores the table of the new draft, and has the followers build it.
+    /// Stores the table of the new draft.
     StartDraft(Table),
     ArmTimer(Timer, Instant),
 }

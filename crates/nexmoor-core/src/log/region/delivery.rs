@@ -1,7 +1,7 @@
 //! Has a leader's batch certified, and brings it to the site that summarizes it.
 //!
-//! In a region of several shards, the first signers of that site are the first leader's **followers**. They get each operand as
-//! it arrives and build the table too, so no delta is on the round's path.
+//! In a region of several shards, the first signers of that site are the first leader's **followers**. They get the early and
+//! the large shard batches as those arrive, so only a short delta is on the round's path.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -9,7 +9,8 @@ use alloc::vec::Vec;
 use super::collector::{Collector, Draft};
 use crate::aggregator::State;
 use crate::crypto::Digest;
-use crate::log::batches::build_item;
+use crate::log::batches::{MAX_BASE_COUNT, build_item, is_for_every_member};
+use crate::log::chunks::{AttestedChunk, Chunk};
 use crate::log::pool::RecordPool;
 use crate::manifest::Sites;
 use crate::pipeline::has_quorum;
@@ -17,19 +18,23 @@ use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::table::Table;
 use crate::timer::Timer;
-use crate::transport::Audience;
+use crate::transport::{Audience, get_confirmation_delay};
 use crate::wire::{Item, RequestBody, Statement, Threshold};
 use crate::{Instant, NodeId, ZoneId};
 
-/// A longer delta goes only to the members that fetch it. The others fetch the decided one after the round.
-const MAX_PUSHED_DELTA_BYTES: usize = 200;
+/// After the window, a shorter shard batch reaches the followers only in the delta. Sending it would take about as long, and
+/// collide with the other shards' batches.
+const MIN_STREAMED_BYTES: usize = 300;
 
 pub(super) struct DraftSender {
     region: ZoneId,
-    /// The signers and followers that have been sent the chunks of the pool.
+    /// The signers that have been sent the chunks of the pool.
     informed: Vec<NodeId>,
-    /// The followers that have been asked to build the draft's table.
+    /// The followers, and the shard batches of this round that they have been sent.
     followers: Vec<NodeId>,
+    streamed: Vec<Arc<AttestedChunk>>,
+    /// The certified draft for the followers, unless it is short enough for every member.
+    offered: Option<Item>,
     /// The draft with its certificate and its delta.
     pub certified: Option<Item>,
     /// The member that has this round's latest offer.
@@ -53,8 +58,8 @@ fn list_summarizers(sites: &Sites, leader: NodeId, has_followers: bool) -> Vec<N
 
 impl DraftSender {
     pub fn new(region: ZoneId) -> Self {
-        let (informed, followers, certified, summarizer, next_report) = Default::default();
-        Self { region, informed, followers, certified, summarizer, next_report }
+        let (informed, followers, streamed, offered, certified, summarizer, next_report) = Default::default();
+        Self { region, informed, followers, streamed, offered, certified, summarizer, next_report }
     }
 
     /// Starts on the next round. The signers get the chunks of the pool again, since they keep a chunk for only two rounds.
@@ -87,39 +92,55 @@ impl DraftSender {
         })
     }
 
-    /// Sends an operand of the next batch to the signers and the followers, in one multicast.
+    /// Sends an operand of the next batch to the signers.
     pub fn send_operand(&self, runtime: &mut Runtime, item: &Item) {
         self.find_threshold(runtime)
             .into_iter()
             .for_each(|threshold| runtime.send_to_signers(&threshold, item));
-        runtime.send_item(Audience::Committee, &self.list_followers(runtime), item);
     }
 
-    /// Sends the chunks of `pool` to the members that have become signers or followers, before a batch waits for them.
+    /// Sends `chunk` to the signers, and in the same multicast to the followers if it is early or large.
+    pub fn send_shard_batch(&mut self, runtime: &mut Runtime, chunk: &Arc<AttestedChunk>, item: &Item) {
+        self.send_operand(runtime, item);
+        let is_large =
+            matches!(item, Item::ShardBatch { batch, .. } if batch.records.len() >= MIN_STREAMED_BYTES);
+        if (is_large || runtime.environment.get_cycle_position().is_in_window)
+            && self.streamed.len() < MAX_BASE_COUNT
+            && self.streamed.iter().all(|other| other.digest != chunk.digest)
+        {
+            self.streamed.push(chunk.clone());
+            runtime.send_item(Audience::Committee, &self.followers, item);
+        }
+    }
+
+    /// Sends the members that have become signers or followers what they have missed, before a batch waits for it.
     pub fn inform_signers(&mut self, runtime: &mut Runtime, pool: &RecordPool) {
-        let (mut recipients, node) = (self.list_followers(runtime), runtime.environment.node);
-        if let Some(threshold) = self.find_threshold(runtime).filter(|_| !recipients.is_empty()) {
-            recipients.extend(runtime.list_first_signers(&threshold, node));
-        }
-        let informed = core::mem::replace(&mut self.informed, recipients.clone());
-        recipients.retain(|member| !informed.contains(member) && *member != node);
-        for chunk in pool.list_chunks().filter(|_| !recipients.is_empty()) {
-            let table = runtime.find_decided_table(self.region).map(|table| &**table);
-            let item = chunk.build_reply(&runtime.environment.mesh, Some(runtime.get_next_round()), table);
-            runtime.send_item(Audience::Committee, &recipients, &item);
+        let (followers, node) = (self.list_followers(runtime), runtime.environment.node);
+        let threshold = self.find_threshold(runtime).filter(|_| !followers.is_empty());
+        let signers =
+            threshold.map_or_else(Vec::new, |threshold| runtime.list_first_signers(&threshold, node));
+        let streamed = self.streamed.iter().map(|chunk| Chunk::Attested(chunk.clone()));
+        let audiences = [
+            (signers, &mut self.informed, Vec::from_iter(pool.list_chunks().cloned())),
+            (followers, &mut self.followers, streamed.collect()),
+        ];
+        for (mut recipients, informed, chunks) in audiences {
+            let informed = core::mem::replace(informed, recipients.clone());
+            recipients.retain(|member| !informed.contains(member) && *member != node);
+            for chunk in chunks.iter().filter(|_| !recipients.is_empty()) {
+                let table = runtime.find_decided_table(self.region).map(|table| &**table);
+                let item =
+                    chunk.build_reply(&runtime.environment.mesh, Some(runtime.get_next_round()), table);
+                runtime.send_item(Audience::Committee, &recipients, &item);
+            }
         }
     }
 
-    /// Stores the `table` of a new draft, and has the followers build it.
+    /// Stores the `table` of a new draft.
     pub fn start_draft(&mut self, runtime: &mut Runtime, draft: &Draft, table: &Table) {
         let (batch, tables) = (draft.batch, &mut runtime.store.modify_state().member.tables);
         tables.insert_table(Arc::new(table.clone()), self.region, batch.round, Some(batch.header.leader));
-        (self.followers, self.certified) = (self.list_followers(runtime), None);
-        if !self.followers.is_empty() {
-            let request =
-                runtime.sign_request(batch.get_digest(&runtime.environment.mesh), draft.build_request());
-            runtime.send_item(Audience::Committee, &self.followers, &request);
-        }
+        self.certified = None;
     }
 
     /// Tells the first proposer, once in a phase timeout, while too few sites work to store a batch. No
@@ -162,11 +183,9 @@ impl DraftSender {
     ) -> OutboundRequest {
         let node = runtime.environment.node;
         match (item, &sites.0[..]) {
-            (Item::Batch(certificate, delta), _)
-                if delta.len() > MAX_PUSHED_DELTA_BYTES && !self.followers.is_empty() =>
-            {
-                let builders = [runtime.list_first_signers(threshold, node), self.followers.clone()].concat();
-                OutboundRequest::new(Audience::Committee, builders, Item::Batch(certificate, Vec::new()))
+            (Item::Batch(certificate, _), _) if self.offered.is_some() => {
+                let signers = runtime.list_first_signers(threshold, node);
+                OutboundRequest::new(Audience::Committee, signers, Item::Batch(certificate, Vec::new()))
             }
             // Only the summary's signers need the certificate of an only site.
             (item, [site]) => {
@@ -197,7 +216,11 @@ impl DraftSender {
                 &draft.batch,
                 || draft.build_request(),
             )?;
-            self.certified = Some(build_item(runtime, &batch)?);
+            self.certified = Some(build_item(runtime, &batch, &[])?);
+            let is_long =
+                matches!(&self.certified, Some(Item::Batch(_, delta)) if !is_for_every_member(delta));
+            self.offered =
+                build_item(runtime, &batch, &self.streamed).filter(|_| is_long && !self.followers.is_empty());
             collector.handle_certificate();
         }
         let (batch, timing, previous) =
@@ -208,6 +231,7 @@ impl DraftSender {
         );
         // A member that is cut off gets it when it returns, which is far cheaper than the decided table.
         runtime.rpc.publish_topic(Topic::Batch(region), digest, || request).record_completion();
+        let response_time = get_confirmation_delay(&runtime.environment);
         let call = runtime.publish_request(
             Topic::Offer(region),
             digest,
@@ -217,12 +241,14 @@ impl DraftSender {
                 members.sort_by_key(|member| *member != previous.unwrap_or(node));
                 let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
                 let policy = RetryPolicy {
+                    response_time,
                     work_time,
                     failover_time,
                     avoids_detours: self.followers.is_empty(),
                     ..RetryPolicy::DEFAULT
                 };
-                OutboundRequest { policy, ..OutboundRequest::new(Audience::Any, members, item) }
+                let data = Vec::from_iter(self.offered.clone());
+                OutboundRequest { policy, data, ..OutboundRequest::new(Audience::Any, members, item) }
             },
         );
         self.summarizer = call.get_target().or(previous);

@@ -42,6 +42,8 @@ pub(super) struct FullPoll {
     /// The devices are polled then, and no batch closes before `end`.
     pub start: Instant,
     pub end: Instant,
+    /// Until then, a further reading from the window's last moment may be on its way through a collecting site.
+    margin_end: Instant,
     /// The latest cycle whose input window has ended by `end`.
     pub cycle: Option<u64>,
     /// The earliest cycle in which a record must have arrived, or its device is polled.
@@ -118,6 +120,8 @@ impl FullPoll {
             // An overdue full poll keeps its start, or a period shorter than the poll's timeouts would restart it for ever.
             start: open.as_ref().filter(|open| open.end <= now).map_or(start, |open| open.start),
             end,
+            margin_end: now
+                + compute_remaining_time(environment, cycle, environment.timing.get_timeout(0) / 2),
             cycle: ended_cycle,
             // Under a period that is shorter than a full poll, none would end if each started without records.
             first_cycle: open
@@ -262,7 +266,11 @@ impl FullPoll {
     /// Returns what the poll still waits for. Without a grace, it waits for a silent device until it `is_repeated`, since a second
     /// round would take far longer.
     pub fn build_gather(&self, context: &Context<'_>, intake: &Intake, is_repeated: bool) -> Gather<Source> {
-        let mut gather = Gather { awaited: BTreeSet::new(), earliest_end: self.end, deadline: self.end };
+        let mut gather = Gather {
+            awaited: BTreeSet::new(),
+            earliest_end: self.end.max(self.margin_end),
+            deadline: self.end,
+        };
         if context.environment.now < self.end {
             return gather;
         }

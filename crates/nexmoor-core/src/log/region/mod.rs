@@ -221,7 +221,8 @@ impl RegionLeader {
             )
         });
         self.end_polls(runtime, answered);
-        self.sender.send_operand(runtime, &self.build_shard_item(runtime, chunk, false));
+        let item = self.build_shard_item(runtime, chunk, false);
+        self.sender.send_shard_batch(runtime, chunk, &item);
     }
 
     fn build_shard_item(&self, runtime: &Runtime, chunk: &AttestedChunk, is_offer: bool) -> Item {

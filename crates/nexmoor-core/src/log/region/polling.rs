@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use super::RegionLeader;
 use crate::crypto::Digest;
 use crate::log::batches::Batches;
-use crate::log::poll_times::get_shard_grace;
+use crate::log::poll_times::{compute_early_lead, get_shard_grace};
 use crate::rpc::{OutboundRequest, ProbeTarget, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::timer::Timer;
@@ -91,7 +91,12 @@ impl RegionLeader {
         let (environment, key) =
             (&runtime.environment, (runtime.environment.node, self.collector.get_round(), poll.end.0));
         let work_time = (poll.end - environment.now) + get_shard_grace(environment, self.transit_time.0);
-        for shard in Vec::from_iter(poll.list_awaited_shards()) {
+        // At the start of a cycle, the request would meet relays that have yet to be tested.
+        let start = environment.now
+            + (poll.end - environment.now).saturating_sub(compute_early_lead(environment) * 8 / 5);
+        let shards = Vec::from_iter(poll.list_awaited_shards());
+        runtime.environment.poll_deadline(Timer::FullPollStart, start).then_some(())?;
+        for shard in shards {
             let (site, topic) = (configuration.get_collecting_site(&mesh, shard), Topic::Collect(shard));
             let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
             let id = Digest::compute("shard poll", &(key, shard, reachable.first()));

@@ -8,7 +8,7 @@ use core::cmp::Ordering;
 
 use crate::aggregator::{self, Aggregator, Cause, Event, Gather, State};
 use crate::crypto::Digest;
-use crate::log::chunks::{AttestedChunk, Chunk};
+use crate::log::chunks::{AttestedChunk, CHUNK_SIZE, Chunk};
 use crate::log::poll_times::PollTimes;
 use crate::log::pool::{RecordPool, VerifiedRecord};
 use crate::log::receipts::Receipts;
@@ -17,12 +17,12 @@ use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{
     ChunkId, ChunkSelection, InputAge, Item, NodeSet, Record, RecordChunk, RequestBody, RoundTrigger,
-    ShardBatch, ShardHeader, ShardPoll, Signed, pack_records,
+    ShardBatch, ShardHeader, ShardPoll, Signed,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
-/// Records that pack into more bytes leave during the window, as in the first cycle, so that the last batch is short.
-const MAX_HELD_BYTES: usize = 240;
+/// A silent leader holds back this many records from its signers. More would delay the batch.
+const MAX_HELD_COUNT: usize = 2 * CHUNK_SIZE;
 /// Only the end of a poll closes a batch while this many wait for their confirmation.
 const MAX_UNCONFIRMED_COUNT: usize = 2;
 
@@ -96,8 +96,6 @@ struct Pending {
     times: [Instant; 2],
     /// Whether one cannot wait for the scheduled round.
     is_urgent: bool,
-    /// Whether they exceed [`MAX_HELD_BYTES`].
-    is_large: bool,
 }
 
 /// A record that a certified batch holds.
@@ -191,7 +189,7 @@ impl ShardCollector {
     fn insert_record(&mut self, now: Instant, signed: &Arc<Signed<Record>>, is_urgent: bool) {
         if self.pool.insert_record(&VerifiedRecord::Signed(signed.clone()), false) {
             self.unsent_since.get_or_insert(now);
-            let new = Pending { times: [now; 2], is_urgent, is_large: false };
+            let new = Pending { times: [now; 2], is_urgent };
             let pending = self.pending.get_or_insert(new);
             // Beside an urgent record, the others do not postpone the batch.
             match (pending.is_urgent, is_urgent) {
@@ -238,7 +236,7 @@ impl ShardCollector {
                     .is_none_or(|passed| passed.signed.content.ancestry.boots.len() != boot_count);
         let is_outdated = passed.is_some_and(|passed| {
             match passed.signed.content.record_version.sequence.cmp(&version.sequence) {
-                Ordering::Equal => core::mem::replace(&mut passed.is_repeated, true),
+                Ordering::Equal => needs_reply && core::mem::replace(&mut passed.is_repeated, true),
                 ordering => ordering.is_gt(),
             }
         });
@@ -249,7 +247,12 @@ impl ShardCollector {
         {
             return false;
         }
-        self.insert_record(context.now, signed, is_urgent);
+        // The answer to a repeated poll has often been overtaken by its original.
+        let poll = self.poll.as_ref().map(|poll| (poll.round, poll.cycle));
+        let passed = self.passed.get(&record.node).filter(|passed| passed.poll == poll && !needs_reply);
+        if passed.is_none_or(|passed| passed.signed.content.record_version != version) {
+            self.insert_record(context.now, signed, is_urgent);
+        }
         if needs_reply {
             self.receipts.add_receipt(record);
         }
@@ -304,11 +307,6 @@ impl ShardCollector {
             lacking_reference,
         });
         lacking_reference
-    }
-
-    /// Returns the id of the reference that the storing sites probably hold.
-    pub fn predict_reference(&self) -> Option<ChunkId> {
-        self.predicted.id
     }
 
     /// Takes a fetched `reference`, if the poll lacks that.
@@ -379,42 +377,42 @@ impl ShardCollector {
         records.into_iter().map(|(node, signed)| (signed, self.receipts.remove_receipt(node))).collect()
     }
 
-    /// Returns when the pending records need a batch of their own. Readings of the window wait for the end of the poll,
-    /// unless they are large or that end is overdue.
+    /// Returns when the pending records need a batch of their own. Readings of the window wait for the early batch or for the
+    /// end of the poll, unless that end is overdue.
     fn find_trigger_time(&self, context: &Context<'_>) -> Option<Instant> {
-        let Pending { times: [first, latest], is_urgent, is_large } =
+        let Pending { times: [first, latest], is_urgent } =
             self.pending.filter(|_| self.unconfirmed.len() < MAX_UNCONFIRMED_COUNT)?;
-        let time = if is_large {
-            context.now
-        } else {
-            (latest + context.quiet_time).min(first + context.quiet_time * 4)
-        };
+        let time = (latest + context.quiet_time).min(first + context.quiet_time * 4);
         let Some(Poll { times, .. }) = self.get_open_poll() else {
+            // The storing site waits only briefly for a further reading from the window's last moment.
+            let is_further = self
+                .poll
+                .as_ref()
+                .is_some_and(|poll| poll.times.has_window() && first < poll.times.overdue_time);
+            let time = if is_further { first } else { time };
             return (is_urgent || context.window_start.is_none_or(|start| first < start)).then_some(time);
         };
-        match (is_urgent || is_large) && time + context.quiet_time < times.earliest_end {
-            true => Some(time),
-            false => Some(times.overdue_time).filter(|overdue_time| first < *overdue_time),
-        }
-    }
-
-    /// Returns when the signers get the records that fill no chunk: after half of the time that is left to the poll, so
-    /// that few are left when it ends.
-    fn find_flush_time(&self) -> Option<Instant> {
-        let (since, poll) = self.unsent_since.zip(self.get_open_poll())?;
-        Some(since + (poll.times.earliest_end - since) / 2)
+        let scheduled = [times.early_time, times.get_halfway_time()].into_iter().filter(|time| first < *time);
+        scheduled.chain((is_urgent && time + context.quiet_time < times.earliest_end).then_some(time)).min()
     }
 
     fn send_chunks(&mut self, context: &Context<'_>, is_flushing: bool, actions: &mut Vec<Action>) {
         let chunks = self.pool.take_chunks(Round(0), context.nodes.len(), is_flushing);
-        let has_sent = !chunks.is_empty();
+        self.unsent_since.take_if(|_| self.pool.count_unsent() == 0);
         actions.extend(chunks.into_iter().map(Action::SendChunk));
-        self.unsent_since.take_if(|_| is_flushing || has_sent);
-        if let Some(pending) = self.pending.as_mut().filter(|_| has_sent) {
-            let records = Vec::from_iter(self.pool.list_records().cloned());
-            let reference = self.poll.as_ref().map_or(&[][..], |poll| &poll.reference.records);
-            let bytes = pack_records(&records, context.nodes, context.field_count, reference);
-            pending.is_large = bytes.len() > MAX_HELD_BYTES;
+    }
+
+    /// Sends the signers each full chunk, and all records once before the silence.
+    fn inform_signers(&mut self, context: &Context<'_>, actions: &mut Vec<Action>) {
+        let start = self.get_open_poll().map_or(Instant::NEVER, |poll| poll.times.silence_start);
+        if context.now < start {
+            self.send_chunks(context, false, actions);
+            let is_due = start != Instant::NEVER && self.unsent_since.is_some();
+            actions.extend(is_due.then_some(Action::ArmTimer(Timer::ChunkFlush, start)));
+        } else if self.unsent_since.is_some_and(|time| time < start)
+            || self.pool.count_unsent() >= MAX_HELD_COUNT
+        {
+            self.send_chunks(context, true, actions);
         }
     }
 
@@ -441,7 +439,7 @@ impl ShardCollector {
         let Some((poll, gather)) = self.poll.as_mut().zip(self.aggregator.get_gather()) else { return };
         if poll.repetition_time <= now {
             actions.push(Action::RepeatPoll(poll.round, gather.awaited.iter().copied().collect()));
-            let halfway = poll.times.overdue_time + (poll.times.deadline - poll.times.overdue_time) / 2;
+            let halfway = poll.times.get_halfway_time();
             poll.repetition_time = if now < halfway { halfway } else { Instant::NEVER };
         }
         actions.push(Action::ArmTimer(Timer::PollRepetition, poll.repetition_time));
@@ -459,8 +457,7 @@ impl ShardCollector {
         }
         // Further chunks could displace those of the draft at its signers.
         if self.get_uncertified_draft().is_none() {
-            self.send_chunks(context, self.find_flush_time().is_some_and(|time| time <= now), &mut actions);
-            actions.extend(self.find_flush_time().map(|time| Action::ArmTimer(Timer::ChunkFlush, time)));
+            self.inform_signers(context, &mut actions);
         }
         let is_expected = |node: &NodeId| (context.is_reachable)(*node);
         match self.aggregator.get_action(now, self.find_trigger_time(context), is_expected) {

@@ -10,15 +10,15 @@ use alloc::vec::Vec;
 use self::collector::{Action, Context, Draft, ShardCollector, Unconfirmed};
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
-use super::poll_times::{PollTimes, compute_lead, get_shard_grace, polls_provisional};
+use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, polls_provisional};
 use super::references::{Reference, count_input_fields};
 use crate::crypto::Digest;
 use crate::manifest::Committee;
-use crate::rpc::{OutboundRequest, Topic};
+use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::Audience;
+use crate::transport::{Audience, get_confirmation_delay};
 use crate::wire::{
     ChunkSelection, ConfirmationStatus, Dependency, Item, Membership, NodeSet, Record, RecordChunk,
     RequestBody, RoundHeader, ShardBatch, ShardHeader, ShardPoll, Signed, Statement, Threshold,
@@ -35,6 +35,8 @@ pub(crate) struct ShardMember {
     /// The members that have been sent the pool's chunks, and those that have signed the latest batch.
     informed: Vec<NodeId>,
     latest_signers: Vec<NodeId>,
+    /// The latest cycle in which this member has told the devices that it leads in place of the first.
+    announced_cycle: Option<u64>,
 }
 
 /// Returns the members of the storing sites of `shard`, in the order in which they lead.
@@ -67,11 +69,8 @@ impl ShardMember {
             collector: ShardCollector::new(shard),
             informed: Vec::new(),
             latest_signers: Vec::new(),
+            announced_cycle: None,
         }
-    }
-
-    pub fn find_record(&self, node: NodeId) -> Option<&Record> {
-        self.collector.find_record(node)
     }
 
     /// Takes the site of the latest configuration. The storing sites accept no certificate of a former one.
@@ -161,7 +160,7 @@ impl ShardMember {
                 poll.author != runtime.environment.node && find_rank(poll.author) < find_rank(header.author)
             });
         if !is_refused {
-            let times = PollTimes::new(&runtime.environment, request.cycle, self.transit_time);
+            let times = PollTimes::new(&runtime.environment, self.shard, request.cycle, self.transit_time);
             let lacking = self.run_collector(runtime, |collector, context| {
                 collector.handle_poll(context, (header.statement, header.author), request, times)
             });
@@ -222,11 +221,21 @@ impl ShardMember {
     fn poll_devices(&self, runtime: &mut Runtime) -> Option<()> {
         let poll = self.collector.get_open_poll()?;
         runtime.environment.poll_deadline(Timer::FullPollStart, poll.times.start).then_some(())?;
+        // The collector repeats a poll that ends with the window, so the call only has to cover a later one.
+        let response_time = poll.times.earliest_end - runtime.environment.now;
+        let id = if !poll.times.has_window() {
+            poll.id
+        } else {
+            Digest::compute("reminder", &(poll.round, poll.cycle))
+        };
         let call = runtime.publish_request(
             Topic::Poll(self.shard),
-            poll.id,
+            id,
             || RequestBody::Poll { round: poll.round },
-            |item| OutboundRequest::new(Audience::Each, poll.unheard.iter().copied().collect(), item),
+            |item| OutboundRequest {
+                policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
+                ..OutboundRequest::new(Audience::Each, poll.unheard.iter().copied().collect(), item)
+            },
         );
         let heard = call.get_pending_recipients().iter().copied().filter(|node| !poll.unheard.contains(node));
         Vec::from_iter(heard).into_iter().for_each(|node| call.remove_recipient(node));
@@ -256,7 +265,12 @@ impl ShardMember {
         let mut finished = Vec::new();
         for Unconfirmed { draft, chunk, item } in self.collector.get_unconfirmed() {
             let parents = list_parents(runtime, self.shard);
-            let build_request = || OutboundRequest::new(Audience::Any, parents, item.clone());
+            let policy = RetryPolicy {
+                response_time: get_confirmation_delay(&runtime.environment),
+                ..RetryPolicy::DEFAULT
+            };
+            let build_request =
+                || OutboundRequest { policy, ..OutboundRequest::new(Audience::Any, parents, item.clone()) };
             if find_expired_cycle(&runtime.environment, draft.close_time).is_some()
                 || runtime
                     .rpc
@@ -277,7 +291,7 @@ impl ShardMember {
         }
     }
 
-    /// Starts the scheduled poll at the first member if the storing site has not, as when its request is lost. `latest` is the
+    /// Starts the scheduled poll at the leader, so that it does not depend on the storing site's request. `latest` is the
     /// round and the header of this device's latest outcome.
     fn start_scheduled_poll(
         &mut self,
@@ -286,8 +300,8 @@ impl ShardMember {
     ) -> Option<()> {
         let (environment, (round, header)) = (&runtime.environment, latest?);
         let (policy, position) = (environment.mesh.get_policy(), environment.get_cycle_position());
-        let times = PollTimes::new(environment, Some(position.cycle), self.transit_time);
-        let start = position.window - compute_lead(environment, self.transit_time).min(position.window);
+        let times = PollTimes::new(environment, self.shard, Some(position.cycle), self.transit_time);
+        let start = position.window.saturating_sub(compute_early_lead(environment) * 2);
         (policy.input_replicas > 0
             && polls_provisional(&environment.mesh)
             && !self.collector.has_polled(position.cycle)
@@ -306,12 +320,25 @@ impl ShardMember {
             cycle: Some(position.cycle),
             held: self.collector.list_passed(runtime.environment.get_cycle_start()),
             optional: [absent, excluded, suspended].into_iter().flat_map(NodeSet::iter).collect(),
-            reference: self.collector.predict_reference(),
+            reference: None,
         };
         let key = (Digest::compute("scheduled shard poll", &position.cycle), runtime.environment.node);
         self.run_collector(runtime, |collector, context| {
             collector.handle_poll(context, key, &request, times)
         });
+        Some(())
+    }
+
+    /// Polls the unheard devices once in a cycle if this member leads in place of the first, to which they have sent their records.
+    fn announce_takeover(&mut self, runtime: &mut Runtime) -> Option<()> {
+        let poll = self.collector.get_open_poll().filter(|poll| {
+            self.site.members.first() != Some(&runtime.environment.node)
+                && poll.cycle > self.announced_cycle
+                && runtime.environment.now + self.transit_time / 2 < poll.times.start
+        })?;
+        self.announced_cycle = poll.cycle;
+        let request = runtime.sign_request(Digest::default(), RequestBody::Poll { round: poll.round });
+        runtime.send_item(Audience::Each, &Vec::from_iter(poll.unheard.iter().copied()), &request);
         Some(())
     }
 
@@ -336,6 +363,7 @@ impl ShardMember {
     /// Does the work that is due. `latest` is the round and the header of this device's latest outcome.
     pub fn advance_member(&mut self, runtime: &mut Runtime, latest: Option<(Round, &RoundHeader)>) {
         self.start_scheduled_poll(runtime, latest);
+        self.announce_takeover(runtime);
         let threshold = self.select_signers(runtime);
         for action in self.run_collector(runtime, ShardCollector::poll_actions) {
             match action {

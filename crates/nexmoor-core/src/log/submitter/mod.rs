@@ -200,6 +200,8 @@ pub(crate) struct Submitter {
     /// `None` exactly in [`State::Idle`].
     latest: Option<LatestRecord>,
     poll: Option<Poll>,
+    /// The round of the latest outcome.
+    outcome_round: Round,
     stall: StallDetector,
     /// When the burst of records is whole again.
     budget_end: Instant,
@@ -245,6 +247,7 @@ impl Submitter {
                     self.budget_end = context.now + context.round_timeout * 2;
                 }
                 self.poll.take_if(|poll| poll.round <= round);
+                self.outcome_round = round;
                 if is_admitted {
                     self.stall.record_admission(context.position.cycle);
                 }
@@ -357,6 +360,24 @@ impl Submitter {
         self.budget_end = self.budget_end.max(now) + timeout + context.queueing_allowance / 2;
     }
 
+    /// Answers a poll of the shard's site with the latest record, if that is the cycle's final one and no round can
+    /// have taken it. Returns whether it does.
+    fn repeat_record(&mut self, context: &Context<'_>, actions: &mut Vec<Action>) -> bool {
+        let Some((poll, latest)) = self.poll.as_mut().zip(self.latest.as_mut()) else { return false };
+        let is_final = context.has_replicas
+            && context.collectors.shard.contains(&poll.leader)
+            && poll.round == self.outcome_round.get_next()
+            && self.state == State::AwaitingDecision { receipt_expiry: None }
+            && latest.cycle == context.position.cycle
+            && !latest.flags.is_provisional;
+        if is_final {
+            (poll.status, latest.addressee, latest.time) =
+                (PollStatus::Answered, Some((poll.leader, false)), context.now);
+            actions.push(Action::Send(Vec::from([poll.leader]), Handling::default()));
+        }
+        is_final
+    }
+
     /// Returns the members that are asked for the latest record, in order. After `turn` stalls, those are stand-ins, so
     /// that a leader which confirms records and drops them cannot keep this device out of the log.
     fn list_recipients(&self, collectors: &Collectors, turn: Option<usize>) -> Vec<NodeId> {
@@ -438,6 +459,9 @@ impl Submitter {
             None => need > Need::None,
         };
         let (is_answer, budget_time) = (self.is_answer_due(context), self.find_budget_time(context));
+        // A new record would displace the original in the queues, or follow it into a further batch.
+        let is_repeated = is_answer && !is_outdated && self.repeat_record(context, &mut actions);
+        let is_answer = is_answer && !is_repeated;
         let is_new = is_answer || (is_outdated && budget_time <= context.now);
         if is_new {
             self.sign_record(context, flags);

@@ -194,7 +194,9 @@ fn a_poll_that_crosses_a_record_is_answered_only_if_an_earlier_round_takes_that_
     device.store_input(19.8);
     assert_eq!([device.receive_poll(20.3, LEADER), device.run_pass(25.0, None)], [[], []]);
     assert_eq!(device.receive_outcome(26.0, 4, true), [FINAL, send_once(LEADER)]);
-    assert_eq!(device.receive_poll(27.0, LEADER), [FINAL, send_once(LEADER)]);
+    assert_eq!(device.receive_poll(27.0, LEADER), [send_once(LEADER)]);
+    let later_poll = Event::Poll { leader: LEADER, round: Round(6), time_s: 40, is_repetition: true };
+    assert_eq!(device.run_pass(40.0, Some(later_poll)), [FINAL, send_once(LEADER)]);
 }
 
 #[test]

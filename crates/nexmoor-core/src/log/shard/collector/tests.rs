@@ -11,6 +11,8 @@ const SECOND_US: u64 = 1_000_000;
 /// The poll ends no earlier than at 20 s. Its devices are overdue at 22 s, and it waits for them until 26 s.
 const TIMES: PollTimes = PollTimes {
     start: Instant(15 * SECOND_US),
+    early_time: Instant(0),
+    silence_start: Instant(18 * SECOND_US),
     earliest_end: Instant(20 * SECOND_US),
     overdue_time: Instant(22 * SECOND_US),
     deadline: Instant(26 * SECOND_US),
@@ -69,8 +71,12 @@ impl Fixture {
     }
 
     fn send_record(&mut self, time_s: u64, content: Record) -> bool {
+        self.deliver_record(time_s, content, false)
+    }
+
+    fn deliver_record(&mut self, time_s: u64, content: Record, needs_reply: bool) -> bool {
         let signed = Arc::new(Signed { content, signature: Signature::from_bytes(&[0; 64]) });
-        self.run_step(time_s, |collector, context| collector.handle_record(context, &signed, false))
+        self.run_step(time_s, |collector, context| collector.handle_record(context, &signed, needs_reply))
     }
 
     fn send_records(&mut self, time_s: u64, nodes: core::ops::Range<u32>) {
@@ -118,7 +124,10 @@ fn an_overdue_device_is_polled_again_while_the_other_records_leave() {
     assert_eq!(fixture.poll_batch(21), None);
     let actions = fixture.run_step(22, ShardCollector::poll_actions);
     assert!(actions.contains(&Action::RepeatPoll(Round(9), [NodeId(2)].into())));
-    assert_eq!(fixture.poll_batch(22), Some(([0, 1, 2].into(), Some([3].into()))));
+    assert_eq!(
+        [22, 24].map(|time_s| fixture.poll_batch(time_s)),
+        [None, Some(([0, 1, 2].into(), Some([3].into())))]
+    );
     assert_eq!(fixture.poll_batch(25), None);
     assert_eq!(fixture.poll_batch(26), Some(([].into(), Some([2, 3].into()))));
 }
@@ -154,10 +163,52 @@ fn a_repeated_record_joins_one_more_batch_and_then_goes_to_the_storing_site() {
     let mut fixture = Fixture::new();
     fixture.send_records(5, 0..3);
     fixture.poll_batch(20);
-    assert!(fixture.send_record(40, create_record(1, 1)));
+    assert!(fixture.deliver_record(40, create_record(1, 1), true));
     assert_eq!(fixture.poll_batch(41), Some(([1].into(), None)));
-    assert!(!fixture.send_record(60, create_record(1, 1)));
+    assert!(!fixture.deliver_record(60, create_record(1, 1), true));
     assert!(fixture.send_record(61, create_record(1, 2)));
+}
+
+#[test]
+fn a_copy_that_answers_a_repeated_poll_joins_no_further_batch() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    fixture.poll_batch(20);
+    fixture.send_records(23, 0..3);
+    assert_eq!(fixture.poll_batch(40), None);
+}
+
+#[test]
+fn a_further_reading_from_the_last_moment_leaves_at_once() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    fixture.poll_batch(20);
+    fixture.send_record(21, create_record(1, 2));
+    assert_eq!(fixture.poll_batch(21), Some(([1].into(), None)));
+}
+
+#[test]
+fn the_early_batch_takes_the_records_so_far_and_the_last_batch_the_rest() {
+    let mut fixture = Fixture::new();
+    fixture.collector.poll.iter_mut().for_each(|poll| poll.times.early_time = Instant(12 * SECOND_US));
+    fixture.send_records(5, 0..2);
+    assert_eq!([11, 12].map(|time_s| fixture.poll_batch(time_s)), [None, Some(([0, 1].into(), None))]);
+    fixture.send_records(13, 2..3);
+    assert_eq!(
+        [19, 20].map(|time_s| fixture.poll_batch(time_s)),
+        [None, Some(([2].into(), Some([3].into())))]
+    );
+}
+
+#[test]
+fn the_signers_get_no_chunk_between_the_start_of_the_silence_and_the_batch() {
+    let mut fixture = Fixture::new();
+    let chunk_counts = [(17, 0..1), (18, 0..0), (19, 1..2), (20, 2..3)].map(|(time_s, nodes)| {
+        fixture.send_records(time_s, nodes);
+        let actions = fixture.run_step(time_s, ShardCollector::poll_actions);
+        actions.iter().filter(|action| matches!(action, Action::SendChunk(_))).count()
+    });
+    assert_eq!(chunk_counts, [0, 1, 0, 1]);
 }
 
 #[test]
