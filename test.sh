@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs every test. It needs Rust and Python 3.11; the dashboard's browser test also needs Node.js 20 and Chromium.
 # The MQTT tests need mosquitto, its clients and openssl, and are skipped without mosquitto unless CI is set.
+# So is the test of the alert rules without promtool.
 # With --quick, it runs only the Rust unit tests, the model checks, the planner and the scripted schedules.
 set -euo pipefail
 cd "$(dirname "$0")"

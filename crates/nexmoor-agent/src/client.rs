@@ -21,9 +21,10 @@ use serde::de::DeserializeOwned;
 
 use crate::types::{
     ActivationRequest, AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, ClaimOptions,
-    ClaimRequest, CommandRequest, DeliveryReceipt, DeliveryReport, DeliveryRequest, ErrorReport, GrantReport,
-    ManifestOptions, ManifestReport, MeshReport, PartReport, PublicationReport, ReadOptions, StagingReport,
-    StatusReport, SubmissionOptions, SubmissionReport, TagList, WaitOptions, WorkflowReport,
+    ClaimRequest, CommandRequest, DeliveryReceipt, DeliveryReport, DeliveryRequest, DeviceHealthReport,
+    ErrorReport, GrantReport, HealthOptions, ManifestOptions, ManifestReport, MeshReport, PartReport,
+    PublicationReport, ReadOptions, StagingReport, StatusReport, SubmissionOptions, SubmissionReport,
+    TagList, WaitOptions, WorkflowReport,
 };
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
@@ -227,6 +228,25 @@ impl Client {
         let report: PartReport =
             self.send_request(Method::POST, &path, "application/json", Vec::new()).await?;
         report.try_into().map_err(|error| self.convert_error(&error))
+    }
+
+    /// Asks `device` for its health report, and waits up to `timeout`. Without a reply, the error has the code
+    /// `device_unreachable`.
+    pub async fn get_device_health(
+        &self,
+        device: &str,
+        timeout: Duration,
+    ) -> Result<DeviceHealthReport, ClientError> {
+        let path = format!("/v1/devices/{}/health", utf8_percent_encode(device, NON_ALPHANUMERIC));
+        let timeout_s = timeout.as_secs_f64().min(WaitOptions::MAX_TIMEOUT_S);
+        self.send_wait(
+            Method::GET,
+            &path,
+            &HealthOptions { timeout_s: Some(timeout_s) },
+            timeout_s,
+            Vec::new(),
+        )
+        .await
     }
 
     /// Returns the current answer of every stage.

@@ -19,6 +19,7 @@ use tracing::{error, info, warn};
 use crate::archive_files::ArchiveWriter;
 use crate::fleet::Fleet;
 use crate::handle::Command;
+use crate::health::ProblemMonitor;
 use crate::poller::Poller;
 use crate::releases::{Output, Releases};
 use crate::storage::{WriteResult, Writer};
@@ -74,6 +75,7 @@ pub(crate) struct Driver {
     pub fleet: Fleet,
     pub releases: Releases,
     pub hooks: Box<dyn Hooks>,
+    problem_monitor: ProblemMonitor,
     writer: Writer,
     archive_writer: ArchiveWriter,
     /// [`read_boot_time`] at `Instant(0)`.
@@ -102,6 +104,7 @@ impl Driver {
             fleet,
             releases,
             hooks,
+            problem_monitor: ProblemMonitor::default(),
             writer,
             archive_writer,
             origin: read_boot_time(),
@@ -162,6 +165,10 @@ impl Driver {
             self.archive_writer.start_write(&mut self.agent);
             let timeout = timeout.min(self.agent.poll_timeout());
             let now = self.get_now();
+            if self.problem_monitor.is_check_due(now) {
+                let status = crate::api::report_status(self);
+                self.problem_monitor.check_status(now, &mut self.agent, status);
+            }
             let is_activation_due = self.agent.is_activation_due(now);
             if is_activation_due && self.agent.is_quiescent() {
                 self.activate_manifest()?;

@@ -13,6 +13,7 @@ mod driver;
 pub mod explanation;
 mod fleet;
 mod handle;
+mod health;
 mod hooks;
 mod launcher;
 mod operator_values;
@@ -39,6 +40,7 @@ pub use self::client_commands::ValueRecovery;
 pub use self::device_directory::{
     DeviceDirectory, DeviceIdentity, FileError, generate_secret, read_operator_key, write_operator_key,
 };
+pub use self::health::describe_problem;
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
 pub use self::problems::STALE_PERIOD_COUNT;
 pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};

@@ -64,6 +64,7 @@ pub(crate) fn find_value_problems(report: &OperatorReport, is_catching_up: bool)
             values => format!("Before it, this device had seen: {}", AssignmentReport::format_list(values)),
         };
         problems.push(Problem {
+            neighbor: None,
             code: "unknown_values".into(),
             explanation: format!(
                 "Since the epoch, these values are unknown: {}. {former}.",
@@ -75,6 +76,7 @@ pub(crate) fn find_value_problems(report: &OperatorReport, is_catching_up: bool)
     // Until then, a decision may yet show that a command of an earlier release has taken effect.
     if !report.refused_commands.is_empty() && !is_catching_up {
         problems.push(Problem {
+            neighbor: None,
             code: "command_refused".into(),
             explanation: format!(
                 "This device had stored commands that are not in force, and that no round will take: {}.",

@@ -1,15 +1,22 @@
 //! The faults that an agent's status shows, each with its remedy.
 
-use nexmoor_core::Reason;
+use nexmoor_core::health::LinkCondition;
 use nexmoor_core::link::LINK_VERSION;
 use nexmoor_core::manifest::Workflow;
+use nexmoor_core::{Answer, Mesh, NodeId, Reason};
 
 use crate::DeviceName;
 use crate::explanation::explain_reason;
-use crate::types::{CommitteeReport, Problem, RefusalReport, StatusReport, UpdateReport};
+use crate::types::{
+    CommitteeReport, DeviceHealthReport, MeasuredLinkReport, NeighborReport, Problem, RefusalReport,
+    StatusReport, UpdateReport,
+};
 
 /// An input is stale after this many periods.
 pub const STALE_PERIOD_COUNT: f64 = 3.0;
+
+/// The most devices or links that an explanation names.
+const MAX_LISTED_COUNT: usize = 12;
 
 /// Takes a problem's code, explanation and remedy.
 type ProblemSink<'a> = &'a mut dyn FnMut(&str, String, &str);
@@ -26,17 +33,26 @@ pub(crate) struct InputFaults {
 /// Lists the faults that the other fields of `status` show.
 pub(crate) fn find_problems(
     status: &StatusReport,
-    workflow: &Workflow,
+    (workflow, health): (&Workflow, &DeviceHealthReport),
     input_faults: InputFaults,
     awaited_devices: &[DeviceName],
     members_with_disk_faults: &[DeviceName],
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut add_problem = |code: &str, explanation: String, remedy: &str| {
-        problems.push(Problem { code: code.into(), explanation, remedy: remedy.into() });
+        problems.push(Problem { code: code.into(), neighbor: None, explanation, remedy: remedy.into() });
     };
     find_device_problems(status, &mut add_problem);
-    find_neighbor_problems(status, &mut add_problem);
+    for neighbor in &status.neighbors {
+        let link = health.links.iter().find(|link| link.neighbor == neighbor.device);
+        find_neighbor_problems(status, neighbor, link, &mut |code, explanation, remedy| {
+            let neighbor = Some(neighbor.device.clone());
+            problems.push(Problem { code: code.into(), neighbor, explanation, remedy: remedy.into() });
+        });
+    }
+    let mut add_problem = |code: &str, explanation: String, remedy: &str| {
+        problems.push(Problem { code: code.into(), neighbor: None, explanation, remedy: remedy.into() });
+    };
     for release in status.upgrade.decided.iter().chain(&status.upgrade.staged) {
         if let Some(cause) = &release.refusal {
             add_problem(
@@ -222,7 +238,8 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             if has_version_mismatch {
                 "Install the same release on all devices."
             } else {
-                "Restore the members' power and links. After a new epoch, or a plan that adds members, run `nexmoor start`. If \
+                "A degraded link can delay a few cycles; `nexmoor explain` names it. If this lasts, restore the members' power and \
+             links. After a new epoch, or a plan that adds members, run `nexmoor start`. If \
              that cannot give a quorum, start a new epoch: `nexmoor plan --new-epoch`, with `--lost` for the dead \
              devices, then `nexmoor update-manifest` and `nexmoor start`."
             },
@@ -240,79 +257,126 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
     }
 }
 
-fn find_neighbor_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
-    for neighbor in &status.neighbors {
-        let name = &neighbor.device;
-        if neighbor.address.is_none() {
-            add_problem(
-                "neighbor_unresolved",
-                format!("Neighbor {name} has no UDP address that this device can use."),
-                "Check its address in nodes.csv, its IP version and name resolution on this device.",
-            );
-        } else if let Some(version) = neighbor.other_link_version {
-            let (age, target) = if version < LINK_VERSION {
-                ("an earlier", "that neighbor")
-            } else {
-                ("a later", "this device")
-            };
-            add_problem(
-                "version_mismatch",
-                format!(
-                    "Neighbor {name} runs {age} release, whose links cannot connect to link version {LINK_VERSION}."
-                ),
-                &format!("Upgrade {target}, and keep its directory and its data."),
-            );
-        } else if neighbor.has_key_mismatch {
-            add_problem(
-                "neighbor_key_mismatch",
-                format!(
-                    "Frames from neighbor {name} arrive and fail authentication: its keys differ from those in \
+fn find_neighbor_problems(
+    status: &StatusReport,
+    neighbor: &NeighborReport,
+    link: Option<&MeasuredLinkReport>,
+    add_problem: ProblemSink<'_>,
+) {
+    let name = &neighbor.device;
+    if neighbor.address.is_none() {
+        add_problem(
+            "neighbor_unresolved",
+            format!("Neighbor {name} has no UDP address that this device can use."),
+            "Check its address in nodes.csv, its IP version and name resolution on this device.",
+        );
+    } else if let Some(version) = neighbor.other_link_version {
+        let (age, target) =
+            if version < LINK_VERSION { ("an earlier", "that neighbor") } else { ("a later", "this device") };
+        add_problem(
+            "version_mismatch",
+            format!(
+                "Neighbor {name} runs {age} release, whose links cannot connect to link version {LINK_VERSION}."
+            ),
+            &format!("Upgrade {target}, and keep its directory and its data."),
+        );
+    } else if neighbor.has_key_mismatch {
+        add_problem(
+            "neighbor_key_mismatch",
+            format!(
+                "Frames from neighbor {name} arrive and fail authentication: its keys differ from those in \
                      this manifest, or it lists another key for this device."
-                ),
-                "Install both devices from the same plan directory.",
-            );
-        } else if !neighbor.is_responsive && !neighbor.is_standby {
-            add_problem(
-                "neighbor_unresponsive",
-                format!("Neighbor {name} does not respond."),
-                "Check its power, its agent, its release and the radio link.",
-            );
-        } else if let Some(log_id) = &neighbor.conflicting_log_id {
-            add_problem(
-                "log_conflict",
-                format!(
-                    "Neighbor {name} belongs to log {log_id} by another start than this device, so their link is unused. \
+            ),
+            "Install both devices from the same plan directory.",
+        );
+    } else if !neighbor.is_responsive && !neighbor.is_standby {
+        add_problem(
+            "neighbor_unresponsive",
+            format!("Neighbor {name} does not respond."),
+            "Check its power, its agent, its release and the radio link.",
+        );
+    } else if let Some(log_id) = &neighbor.conflicting_log_id {
+        add_problem(
+            "log_conflict",
+            format!(
+                "Neighbor {name} belongs to log {log_id} by another start than this device, so their link is unused. \
                      The mesh was started twice, from two copies of its plan directory."
-                ),
-                "Stop every agent of the start that you give up, and empty their data directories. If the others have no \
+            ),
+            "Stop every agent of the start that you give up, and empty their data directories. If the others have no \
                  quorum, start a new epoch from the plan directory that recorded their start.",
-            );
-        } else if !neighbor.manifest_conflicts.is_empty() {
-            let (version, parts) = (status.manifest_version, neighbor.manifest_conflicts.join(", "));
-            add_problem(
-                "neighbor_manifest_conflict",
-                format!(
-                    "Neighbor {name} runs another manifest with version {version}, which differs in: {parts}."
-                ),
-                "Run `nexmoor plan` again in the plan directory to keep, and then `nexmoor update-manifest`. If rounds \
+        );
+    } else if !neighbor.manifest_conflicts.is_empty() {
+        let (version, parts) = (status.manifest_version, neighbor.manifest_conflicts.join(", "));
+        add_problem(
+            "neighbor_manifest_conflict",
+            format!(
+                "Neighbor {name} runs another manifest with version {version}, which differs in: {parts}."
+            ),
+            "Run `nexmoor plan` again in the plan directory to keep, and then `nexmoor update-manifest`. If rounds \
                  have settled under one of the two manifests, keep its directory.",
-            );
-        }
-        if let Some(frame_bytes) = neighbor.reduced_frame_bytes {
-            add_problem(
-                "neighbor_loses_long_frames",
-                format!(
-                    "The link to neighbor {name} loses long frames, so they are limited to {frame_bytes} bytes."
-                ),
-                "Check the link's MTU against max_frame_bytes, and its signal strength and interference.",
-            );
-        }
-        if neighbor.is_caught {
-            add_problem(
-                "neighbor_corrupt",
-                format!("Neighbor {name} sends corrupt data."),
-                "Repair its firmware, or run `nexmoor suspend` for it.",
-            );
-        }
+        );
     }
+    if let Some(link) =
+        link.filter(|link| neighbor.is_responsive && link.condition == LinkCondition::Degraded)
+    {
+        add_problem(
+            "link_degraded",
+            format!(
+                "The link to neighbor {name} has {}, where the plan has {}.",
+                link.measured, link.planned
+            ),
+            "Check its antennas and interference. If it stays so, state its quality in links.csv and plan again.",
+        );
+    }
+    if let Some(frame_bytes) = neighbor.reduced_frame_bytes {
+        add_problem(
+            "neighbor_loses_long_frames",
+            format!(
+                "The link to neighbor {name} loses long frames, so they are limited to {frame_bytes} bytes."
+            ),
+            "Check the link's MTU against max_frame_bytes, and its signal strength and interference.",
+        );
+    }
+    if neighbor.is_caught {
+        add_problem(
+            "neighbor_corrupt",
+            format!("Neighbor {name} sends corrupt data."),
+            "Repair its firmware, or run `nexmoor suspend` for it.",
+        );
+    }
+}
+
+/// Returns the first names of `names`, and the number of the others.
+fn format_names(names: &[String]) -> String {
+    let listed = names[..names.len().min(MAX_LISTED_COUNT)].join(", ");
+    match names.len().saturating_sub(MAX_LISTED_COUNT) {
+        0 => listed,
+        remaining_count => format!("{listed} and {remaining_count} more"),
+    }
+}
+
+/// Returns the problem of the devices that the round of `answer` has not heard, with the links that lead to them.
+pub(crate) fn find_absence_problem(mesh: &Mesh, answer: &Answer) -> Option<Problem> {
+    let get_name = |node: NodeId| DeviceName::from_node(mesh, node).0;
+    let list_links = |node: &NodeId| {
+        let neighbors = mesh.get_neighbors(*node).iter();
+        let present = neighbors.filter(|neighbor| answer.absent.binary_search(&neighbor.node).is_err());
+        Vec::from_iter(present.map(|neighbor| format!("{} to {}", get_name(neighbor.node), get_name(*node))))
+    };
+    let names = Vec::from_iter(answer.absent.iter().copied().map(get_name));
+    (!names.is_empty()).then(|| Problem {
+        code: "devices_absent".into(),
+        neighbor: None,
+        explanation: format!(
+            "Round {} has not heard {} of {} devices, which are off or cut off: {}. The links that lead to them: {}.",
+            answer.round.0,
+            names.len(),
+            mesh.get_node_count(),
+            format_names(&names),
+            format_names(&Vec::from_iter(answer.absent.iter().flat_map(list_links))),
+        ),
+        remedy: "Check the power and the radios at those links; `nexmoor status --device NAME` asks a device or its \
+                 neighbors. Their last inputs still count, until you run `nexmoor suspend` for them."
+            .into(),
+    })
 }

@@ -231,6 +231,8 @@ pub enum Timer {
     DeliveryReportDelay,
     /// A replica may hand over its delivery reports.
     DeliveryHandover,
+    /// This device's turn to sample its links and to report a change begins.
+    HealthReportDelay,
 
     // Publish and subscribe.
     /// The next value of a tag may be sent.

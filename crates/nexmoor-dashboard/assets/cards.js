@@ -15,6 +15,7 @@ import {
   getElement,
   renderIfChanged,
 } from "./dom.js";
+import { createDeviceHealth } from "./health.js";
 import { DEVICE_LISTS } from "./panel.js";
 import { STATES } from "./symbols.js";
 
@@ -99,7 +100,7 @@ export class Card {
     ]);
   }
 
-  #createDetail({ cause, remedy, input, input_age_s }) {
+  #createDetail({ cause, remedy, input, input_age_s, health }) {
     const advice = remedy ? createElement("p", {}, createElement("b", {}, "What to do: "), remedy) : null;
     const fields = input.map(
       (value, index) => `${this.mesh.inputs[index].name}\u00a0${formatQuantity(value, "", 6)}`,
@@ -110,6 +111,7 @@ export class Card {
       fields.length
         ? createElement("p", { className: "muted" }, `Reading${age}: ${fields.join(", ")}`)
         : null,
+      ...createDeviceHealth(health),
     ];
   }
 

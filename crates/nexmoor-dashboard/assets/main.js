@@ -14,6 +14,7 @@ import {
   renderIfChanged,
 } from "./dom.js";
 import { buildGeometry } from "./geometry.js";
+import { partitionLinks, renderHealth } from "./health.js";
 import { applyLayer, listLayers } from "./layers.js";
 import { MeshMap } from "./map.js";
 import { Panel } from "./panel.js";
@@ -147,7 +148,9 @@ function renderView(snapshot, detail) {
     : `Next scheduled round in ${formatDuration(snapshot.next_round_in_s)}.`;
   getElement("countdown").textContent = `${state.command?.message ?? ""} ${countdown}`;
   getElement("show-last").hidden = snapshot.last_recorded_s === null;
-  map.updateScene({ cutLinks: snapshot.cut_links, corrupt: snapshot.corrupt });
+  const [failedLinks, poorLinks] = partitionLinks(snapshot.health);
+  map.updateScene({ cutLinks: [...snapshot.cut_links, ...failedLinks], poorLinks, corrupt: snapshot.corrupt });
+  renderHealth(mesh, snapshot.health, revealSelection);
   clock.renderSnapshot(snapshot);
   panel.renderSnapshot(snapshot);
   renderChoices();

@@ -10,7 +10,7 @@ const MIN_DEFERRED_DEVICE_COUNT = 800;
 const REDRAW_DELAY_MS = 100;
 
 export class MeshMap {
-  scene = { symbols: [], selected: null, cutLinks: [], corrupt: [] };
+  scene = { symbols: [], selected: null, cutLinks: [], poorLinks: [], corrupt: [] };
   #background = document.createElement("canvas");
   #sprites = new Map();
   #image = document.createElement("canvas");
@@ -183,7 +183,7 @@ export class MeshMap {
   #drawScene() {
     if (this.#drawnView !== this.view) this.#drawBackground();
     this.#drawnView = this.view;
-    const { symbols, selected, cutLinks, corrupt } = this.scene;
+    const { symbols, selected, cutLinks, poorLinks, corrupt } = this.scene;
     const context = this.#image.getContext("2d");
     const radius = this.#getRadius();
     context.resetTransform();
@@ -197,6 +197,7 @@ export class MeshMap {
         "#1d2a2e",
         2,
       );
+    this.#strokeLinks(context, poorLinks, "#e08a00", 5);
     this.#strokeLinks(context, cutLinks, "#c62f3e", 3, [5, 4]);
     context.resetTransform();
     symbols.forEach((symbol, node) => {

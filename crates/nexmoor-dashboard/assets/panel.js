@@ -76,6 +76,7 @@ export class Panel {
       if (key !== "stopped" || mesh.is_replay || mesh.can_inject_faults)
         this.#renderList(key, title, snapshot[key]);
     }
+    if (snapshot.health) this.#renderList("problems", "Report a problem", snapshot.health.problem_nodes);
     this.#renderList("sparse", "Fewer than 3 radio neighbors", mesh.sparse);
     this.#renderList("weak", "Too few links to outvote a faulty neighbor", mesh.weak);
   }

@@ -100,6 +100,7 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
         "layout_id": layout.get_id(),
         "cause": causes.join(" "),
         "remedy": remedies.join(" ").trim(),
+        "health": observation.health.as_ref().map(|health| health.build_device_detail(node)),
         "input": input.values,
         "input_age_s": input.age_s,
     })

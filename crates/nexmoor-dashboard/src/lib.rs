@@ -4,6 +4,7 @@
 //! files are compiled in, so it works offline.
 
 mod detail;
+mod health;
 mod layout;
 mod observation;
 mod report;

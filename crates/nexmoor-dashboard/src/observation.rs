@@ -3,6 +3,7 @@
 //! Invariant: the water belongs to one binding round, and all other values to one round, which may be a later one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use nexmoor_agent::explanation::explain_reason;
 use nexmoor_agent::types::Problem;
@@ -11,6 +12,7 @@ use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::GapState;
 use serde::Serialize;
 
+use crate::health::HealthView;
 use crate::water::{Delivery, Release};
 
 /// The cycles in the on-time history.
@@ -191,6 +193,8 @@ pub(crate) struct Observation {
     pub corrupt: Vec<NodeId>,
     /// The links that the testbed has cut, or on which the observer gets no response.
     pub cut_links: Vec<[NodeId; 2]>,
+    /// `None` if the source has no health reports.
+    pub health: Option<Arc<HealthView>>,
     /// Whether the attached agent has the current cycle's result, and the district's has not been fetched.
     pub is_fetching: bool,
 }

@@ -28,7 +28,7 @@ const MAX_BODY_BYTES: usize = 4096;
 /// The page loads nothing from elsewhere, runs no inline script and cannot be framed.
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-const ASSETS: [(&str, &str, &str); 15] = [
+const ASSETS: [(&str, &str, &str); 16] = [
     ("/api.js", "text/javascript", include_str!("../assets/api.js")),
     ("/cards.js", "text/javascript", include_str!("../assets/cards.js")),
     ("/clock.js", "text/javascript", include_str!("../assets/clock.js")),
@@ -39,6 +39,7 @@ const ASSETS: [(&str, &str, &str); 15] = [
     ("/style.css", "text/css", include_str!("../assets/style.css")),
     ("/dom.js", "text/javascript", include_str!("../assets/dom.js")),
     ("/geometry.js", "text/javascript", include_str!("../assets/geometry.js")),
+    ("/health.js", "text/javascript", include_str!("../assets/health.js")),
     ("/layers.js", "text/javascript", include_str!("../assets/layers.js")),
     ("/main.js", "text/javascript", include_str!("../assets/main.js")),
     ("/map.js", "text/javascript", include_str!("../assets/map.js")),

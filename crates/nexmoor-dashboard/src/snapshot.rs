@@ -218,6 +218,7 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
         "stopped": observation.stopped,
         "corrupt": observation.corrupt,
         "cut_links": observation.cut_links,
+        "health": observation.health.as_ref().map(|health| &health.summary),
         "states": states,
     })
 }

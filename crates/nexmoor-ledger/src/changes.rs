@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use nexmoor_core::delivery::ReportId;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::VERSION_KEY_STEP;
 use crate::reports::get_entry_cycles;
 use crate::{CycleRow, Ledger, LedgerError};
 
@@ -112,8 +111,6 @@ impl Ledger {
 
     /// Returns the Unix time at which `cycle` begins under the stored manifest with the highest version.
     pub fn compute_cycle_start(&mut self, cycle: u64) -> Result<f64, LedgerError> {
-        let query = "SELECT coalesce(max(version % ?), 0) FROM manifests";
-        let version = self.connection.query_row(query, [VERSION_KEY_STEP], |row| row.get(0))?;
-        Ok(self.read_manifest(version)?.mesh.get_policy().get_cycle_start(cycle).as_secs_f64())
+        Ok(self.read_latest_manifest()?.mesh.get_policy().get_cycle_start(cycle).as_secs_f64())
     }
 }

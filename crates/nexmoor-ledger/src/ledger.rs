@@ -212,6 +212,13 @@ impl Ledger {
         self.list_manifests(version)?.pop().ok_or(LedgerError::UnknownManifest(version))
     }
 
+    /// Returns the stored manifest with the highest version.
+    pub(crate) fn read_latest_manifest(&mut self) -> Result<Arc<LedgerManifest>, LedgerError> {
+        self.read_recovery_key()?;
+        let query = "SELECT coalesce(max(version % ?), 0) FROM manifests";
+        self.read_manifest(self.connection.query_row(query, [VERSION_KEY_STEP], |row| row.get(0))?)
+    }
+
     /// Returns the manifest with `version` under which `cycle` ran. The certificates decide among several.
     fn select_manifest(&mut self, version: u32, cycle: u64) -> Result<Arc<LedgerManifest>, LedgerError> {
         let mut manifests = self.list_manifests(version)?;
@@ -419,6 +426,7 @@ impl Ledger {
                 AND number < (SELECT max(number) FROM delivery_reports)",
             )?;
         }
+        crate::health::delete_health(&transaction, unix_s)?;
         for table in ["devices", "regions", "certificates", "cycles"] {
             transaction.execute(
                 &format!(

@@ -10,6 +10,7 @@ mod export;
 mod fetch;
 mod format1;
 mod gaps;
+mod health;
 mod ledger;
 mod log_identity;
 mod manifest;
@@ -32,10 +33,14 @@ use std::path::PathBuf;
 
 pub use self::changes::{ReportCursor, VolumeChanges};
 pub use self::export::{
-    BillingPeriod, ExportOptions, ExportReport, Grouping, UnconfirmedCycle, export_csv, format_time,
-    parse_time,
+    BillingPeriod, ExportOptions, ExportReport, Grouping, UnconfirmedCycle, export_csv, export_links,
+    format_time, parse_time,
 };
 pub use self::gaps::{Gap, GapState, list_cycles_and_gaps};
+pub use self::health::{
+    CycleExplanation, DeviceProblems, FleetHealth, LinkState, PathStep, SuspectLink, format_metrics,
+    serve_metrics,
+};
 pub use self::ledger::Ledger;
 pub use self::manifest::LedgerManifest;
 pub use self::record::{CycleRow, DeviceRow, DeviceState, InputState, list_weaknesses};

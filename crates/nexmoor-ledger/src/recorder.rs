@@ -20,6 +20,7 @@ use serde::Serialize;
 
 use crate::corrections::Corrections;
 use crate::fetch::PartFetch;
+use crate::health::HealthRecorder;
 use crate::ledger::{CycleRecord, Evidence};
 use crate::report_fetch::ReportRecorder;
 use crate::writer::LedgerWriter;
@@ -127,6 +128,8 @@ pub struct Recorder {
     fetches: BTreeMap<u64, CycleFetch>,
     corrections: Corrections,
     reports: ReportRecorder,
+    /// `None` after a change of the manifest or of the file.
+    health: Option<HealthRecorder>,
     events: VecDeque<RecorderEvent>,
 }
 
@@ -205,6 +208,7 @@ impl Recorder {
             fetches: BTreeMap::new(),
             corrections: Corrections::default(),
             reports: ReportRecorder::default(),
+            health: None,
             events: VecDeque::new(),
         })
     }
@@ -234,6 +238,7 @@ impl Recorder {
                 }
                 self.stored_holders = None;
                 self.reports.restart_fetch();
+                self.health = None;
                 self.manifest.insert(manifest).clone()
             }
         };
@@ -246,7 +251,9 @@ impl Recorder {
     }
 
     fn synchronize_file(&mut self) -> Result<(), LedgerError> {
-        self.writer.synchronize_file(self.manifest.as_deref(), self.first_cycle, &mut self.events)
+        self.writer.synchronize_file(self.manifest.as_deref(), self.first_cycle, &mut self.events)?;
+        self.health.take_if(|_| self.events.contains(&RecorderEvent::FileReplaced));
+        Ok(())
     }
 
     /// Returns the file's part of `stored_holders`. A switch while no recorder ran may have replaced all holders.
@@ -566,6 +573,10 @@ impl Recorder {
             (&report, &manifest, self.first_cycle),
             (&mut self.writer, &mut self.events),
         )?;
+        (self
+            .health
+            .get_or_insert_with(|| HealthRecorder::new(&self.writer, &manifest.mesh, self.first_cycle)))
+        .poll_health(source, &report, &self.writer)?;
         Ok(self.events.pop_front())
     }
 }

@@ -1,8 +1,11 @@
 //! The topics and payloads. Subscribers depend on them, so a release may only add topics and fields.
 
+use std::collections::BTreeMap;
+
 use nexmoor_core::manifest::Workflow;
 use nexmoor_ledger::{
-    BilledCycle, CycleRow, DeviceRow, DeviceState, InputState, Volumes, format_time, is_input_stale,
+    BilledCycle, CycleExplanation, CycleRow, DeviceRow, DeviceState, FleetHealth, InputState, Volumes,
+    format_time, is_input_stale,
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Map, Value, json};
@@ -110,6 +113,31 @@ impl MessageBuilder {
     pub fn build_status(&self, state: &str) -> Message {
         let payload = json!({"state": state}).to_string();
         Message { topic: format!("{}/status", self.prefix), payload, is_retained: true }
+    }
+
+    /// Returns the problems that the devices report, the faulty links, and the number of devices with each release. It has
+    /// no times, so it changes only with those.
+    pub fn build_health(&self, health: &FleetHealth) -> Message {
+        let links =
+            Vec::from_iter(health.list_faulty_links().into_iter().map(
+                |link| json!({"node_a": link.node_a, "node_b": link.node_b, "condition": link.condition}),
+            ));
+        let mut releases = BTreeMap::<_, usize>::new();
+        health.reports.iter().flatten().for_each(|report| *releases.entry(&report.release).or_default() += 1);
+        let payload = json!({"devices": health.list_device_problems(), "links": links, "releases": releases});
+        Message { topic: format!("{}/health", self.prefix), payload: payload.to_string(), is_retained: true }
+    }
+
+    pub fn build_explanation(&self, explanation: &CycleExplanation) -> Message {
+        let payload = json!({
+            "cycle": explanation.cycle, "start_utc": format_time(explanation.start_unix_s),
+            "duration_s": explanation.duration_s, "is_late": explanation.is_late, "cause": explanation.cause,
+        });
+        Message {
+            topic: format!("{}/explanation", self.prefix),
+            payload: payload.to_string(),
+            is_retained: true,
+        }
     }
 
     pub fn build_delivery(

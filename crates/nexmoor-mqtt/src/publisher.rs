@@ -46,6 +46,8 @@ pub struct Publisher {
 struct Session {
     connection: Connection,
     published_status: Option<&'static str>,
+    /// The [`Ledger::read_health_revision`] that was last published, and the payload of the topic `health`.
+    published_health: ((Option<i64>, Option<u64>), String),
 }
 
 /// Returns the name, the farm and the volumes of each device in `cycle`.
@@ -93,7 +95,14 @@ impl Publisher {
                     let connection = Connection::connect(&self.client_options).await?;
                     print_notice(&format!("publishing to {}; press Ctrl-C to stop", connection.address));
                     self.cursor.invalidate_retained_cycle();
-                    (session, has_connected) = (Some(Session { connection, published_status: None }), true);
+                    (session, has_connected) = (
+                        Some(Session {
+                            connection,
+                            published_status: None,
+                            published_health: Default::default(),
+                        }),
+                        true,
+                    );
                     last_warning = None;
                     return Ok(());
                 };
@@ -146,9 +155,33 @@ impl Publisher {
         if changed_cycle.is_some() {
             self.cursor.write_file(&self.cursor_path)?;
         }
+        self.publish_health(session).await?;
         let status = if self.is_overdue()? { "overdue" } else { "online" };
         self.publish_status(session, status).await?;
         Ok(changed_cycle.is_some() || changes.cursor.is_some())
+    }
+
+    /// Publishes the fleet's health if it has changed, and the explanation of a newly traced cycle.
+    async fn publish_health(&mut self, session: &mut Session) -> Result<(), MqttError> {
+        let ((report_number, traced_cycle), mut payload) = session.published_health.clone();
+        let (revision, mut messages) = (self.ledger.read_health_revision()?, Vec::new());
+        if revision.0 != report_number {
+            let message = self.builder.build_health(&self.ledger.read_latest_health()?);
+            messages.extend(
+                (std::mem::replace(&mut payload, message.payload.clone()) != message.payload)
+                    .then_some(message),
+            );
+        }
+        if let Some(cycle) = revision.1.filter(|_| revision.1 != traced_cycle) {
+            messages.extend(
+                self.ledger
+                    .explain_cycle(cycle)?
+                    .map(|explanation| self.builder.build_explanation(&explanation)),
+            );
+        }
+        session.connection.publish_messages(messages).await?;
+        session.published_health = (revision, payload);
+        Ok(())
     }
 
     async fn publish_status(&self, session: &mut Session, status: &'static str) -> Result<(), MqttError> {

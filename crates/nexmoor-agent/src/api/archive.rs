@@ -7,9 +7,9 @@ use axum::body::Bytes;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use nexmoor_core::ZoneId;
 use nexmoor_core::manifest::SignedManifest;
 use nexmoor_core::wire::PartKey;
+use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -49,12 +49,23 @@ async fn get_signed_manifest(State(handle): State<AgentHandle>) -> Result<Bytes,
     Ok(Bytes::from_owner(SharedManifest(manifest)))
 }
 
+pub(super) fn find_device(mesh: &Mesh, name: &str) -> Result<NodeId, ApiError> {
+    mesh.get_nodes().find(|node| mesh.get_manifest().devices[node.to_index()].name == name).ok_or_else(|| {
+        ApiError::new(
+            StatusCode::NOT_FOUND,
+            "unknown_device",
+            format!("the manifest has no device named {name:?}"),
+        )
+    })
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct PartOptions {
     /// The zone index of a region, for its records. 4294967294 is the agent's own copy of the recent manifest whose version
     /// is in `cycle`. 4294967292 is the index of the device's delivery reports from the serial number in `cycle` on, and
-    /// 4294967291 a selection of those reports. Without it, the part holds the round's certificates.
+    /// 4294967291 a selection of those reports. 4294967290 is its health report, 4294967289 a page of the health reports that
+    /// it holds, and 4294967288 its steps in `cycle`. Without it, the part holds the round's certificates.
     region: Option<u32>,
 }
 
@@ -74,14 +85,7 @@ async fn poll_archive_part(
     let (Path((cycle, name)), region) = (path?, options?.region.map(ZoneId));
     let result = handle.call_driver(move |driver| {
         let (mesh, now) = (driver.get_mesh().clone(), driver.get_now());
-        let holder = mesh.get_nodes().find(|node| mesh.get_manifest().devices[node.to_index()].name == name);
-        let holder = holder.ok_or_else(|| {
-            ApiError::new(
-                StatusCode::NOT_FOUND,
-                "unknown_device",
-                format!("the manifest has no device named {name:?}"),
-            )
-        })?;
+        let holder = find_device(&mesh, &name)?;
         Ok(Json(driver.agent.poll_archive_part(now, holder, PartKey { cycle, region }).into()))
     });
     result.await?

@@ -9,6 +9,7 @@ mod claims;
 mod connections;
 mod error;
 mod extract;
+mod health;
 mod manifest;
 mod metrics;
 mod pubsub;
@@ -32,6 +33,7 @@ pub(crate) use self::access::AccessPolicy;
 pub use self::access::guard_page_routes;
 pub(crate) use self::connections::{MAX_CONNECTION_COUNT, bind_listener, serve_connections};
 use self::error::ApiError;
+pub(crate) use self::status::report_status;
 use crate::handle::AgentHandle;
 
 /// The address of the HTTP API unless another is given.
@@ -59,6 +61,7 @@ fn collect_routes() -> Routes {
         .merge(release::build_routes())
         .merge(start::build_routes())
         .merge(archive::build_routes())
+        .merge(health::build_routes())
         .merge(status::build_routes())
         .merge(metrics::build_routes())
         .routes(routes!(get_openapi_document))

@@ -18,9 +18,10 @@ use crate::DeviceName;
 use crate::driver::Driver;
 use crate::handle::AgentHandle;
 use crate::operator_values::{find_value_problems, report_operator_values};
-use crate::problems::find_problems;
+use crate::problems::{find_absence_problem, find_problems};
 use crate::types::{
-    CommitteeReport, CommitteeRole, MeshReport, NeighborReport, StatusReport, WaitOptions, WorkflowReport,
+    CommitteeReport, CommitteeRole, DeviceHealthReport, MeshReport, NeighborReport, StatusReport,
+    WaitOptions, WorkflowReport,
 };
 
 pub(super) fn build_routes() -> Routes {
@@ -48,7 +49,7 @@ fn report_memberships(mesh: &Mesh, configuration: &Configuration, node: NodeId) 
         .collect()
 }
 
-pub(super) fn report_status(driver: &Driver) -> StatusReport {
+pub(crate) fn report_status(driver: &Driver) -> StatusReport {
     let (mesh, now) = (driver.get_mesh(), driver.get_now());
     let status = driver.agent.get_status(now);
     let field_names = mesh.get_manifest().workflow.inputs.iter().map(|field| field.name.clone());
@@ -80,6 +81,8 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
     let suspects = status.neighbors.iter().filter(|neighbor| neighbor.has_sent_corrupt_data);
     let has_replicas = mesh.get_policy().input_replicas > 0;
     let term = status.configuration.get_sites(mesh, mesh.get_node_region(driver.get_node())).0.first();
+    let latest_answer = (driver.agent.get_answers().first().filter(|answer| answer.records_digest.is_some()))
+        .or(driver.agent.get_last_settled_answer(0));
     let mut report = StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
         release: env!("CARGO_PKG_VERSION").into(),
@@ -122,10 +125,14 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         storage: driver.storage.clone(),
         answers: report_answers(driver, report_answer),
         problems: Vec::new(),
+        mesh_problems: Vec::from_iter(latest_answer.and_then(|answer| find_absence_problem(mesh, answer))),
     };
     report.problems = find_problems(
         &report,
-        &mesh.get_manifest().workflow,
+        (
+            &mesh.get_manifest().workflow,
+            &DeviceHealthReport::from_report(mesh, &driver.agent.build_health_report()),
+        ),
         crate::problems::InputFaults {
             is_superseded: driver.submissions.is_input_superseded,
             is_dropped: status.is_input_dropped,

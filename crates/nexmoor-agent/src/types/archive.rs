@@ -17,6 +17,9 @@ use super::DeviceName;
 pub struct ArchiveReport {
     /// This device.
     pub device: DeviceName,
+    /// The version of the agent's software.
+    #[serde(default)]
+    pub release: String,
     /// The version of the manifest in use.
     pub manifest_version: u32,
     /// The hash of that manifest, as 64 hexadecimal digits.
@@ -38,6 +41,9 @@ pub struct ArchiveReport {
     pub holders: Vec<DeviceName>,
     /// The devices that hold delivery reports, in all regions.
     pub report_holders: Vec<DeviceName>,
+    /// For each region, the devices that hold its health reports. The first one normally leads the region.
+    #[serde(default)]
+    pub health_holders: Vec<Vec<DeviceName>>,
 }
 
 impl ArchiveReport {
@@ -49,6 +55,7 @@ impl ArchiveReport {
         holders.retain(|node| listed.insert(*node));
         Self {
             device: DeviceName::from_node(agent.get_mesh(), agent.get_node()),
+            release: agent.build_health_report().device.release,
             manifest_version: manifest.version,
             manifest_digest: hex::encode(agent.get_mesh().get_digest().0),
             recovery_key: manifest.get_recovery_key(),
@@ -57,6 +64,9 @@ impl ArchiveReport {
             finished_cycle: agent.get_finished_cycle(now),
             latest_binding_cycle: agent.get_latest_binding_cycle(),
             report_holders: DeviceName::from_nodes(agent.get_mesh(), &agent.list_report_holders()),
+            health_holders: (agent.list_health_holders().iter())
+                .map(|nodes| DeviceName::from_nodes(agent.get_mesh(), nodes))
+                .collect(),
             holders: holders.into_iter().map(|node| DeviceName::from_node(agent.get_mesh(), node)).collect(),
         }
     }

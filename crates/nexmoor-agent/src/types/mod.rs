@@ -5,6 +5,7 @@ mod archive;
 mod claim;
 mod command;
 mod device_name;
+mod health;
 mod mesh;
 mod pubsub;
 mod release;
@@ -24,6 +25,7 @@ pub use self::command::{
     AssignmentReport, CommandRequest, ParameterRequest, PendingCommandReport, SuspensionRequest,
 };
 pub use self::device_name::DeviceName;
+pub use self::health::{DeviceHealthReport, HealthOptions, LinkQuality, MeasuredLinkReport};
 pub use self::mesh::{
     DeviceReport, FieldReport, LinkReport, MeshReport, SegmentReport, StageReport, WorkflowReport,
 };

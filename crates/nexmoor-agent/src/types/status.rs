@@ -76,6 +76,9 @@ pub struct StatusReport {
     pub answers: Vec<AnswerReport>,
     /// The faults of this device and its links. The answers explain themselves.
     pub problems: Vec<Problem>,
+    /// The faults of other devices that the latest round shows.
+    #[serde(default)]
+    pub mesh_problems: Vec<Problem>,
 }
 
 impl StatusReport {
@@ -235,6 +238,9 @@ pub struct StorageReport {
 pub struct Problem {
     /// The fault, for programs, such as `neighbor_unresponsive`.
     pub code: String,
+    /// The neighbor, if the fault is that of one link.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub neighbor: Option<DeviceName>,
     /// The fault, for people.
     pub explanation: String,
     /// What to do.

@@ -5,7 +5,9 @@ use alloc::vec::Vec;
 
 use super::Agent;
 use crate::archive::{ArchiveWrite, PartStatus, StoredArchive};
+use crate::health::{DeviceHealth, HealthReport};
 use crate::manifest::SignedManifest;
+use crate::protocol::Protocol;
 use crate::time::Duration;
 use crate::wire::PartKey;
 use crate::{Instant, NodeId};
@@ -58,12 +60,29 @@ impl Agent {
         }
         if holder == self.get_node() {
             self.protocol.runtime.environment.now = now;
-            let part = self.protocol.archive.find_part(&self.protocol.runtime.environment, key);
+            let Protocol { archive, runtime, health, .. } = &self.protocol;
+            let part = archive.find_part(&runtime.environment, health, key);
             return part.map_or(PartStatus::Unavailable, |bytes| PartStatus::Complete(bytes.into()));
         }
         self.run_protocol(now, |agent| {
             agent.protocol.downloads.poll_part(&mut agent.protocol.runtime, holder, key)
         })
+    }
+
+    /// Sets the driver's part of this device's health reports. It carries over to the next manifest.
+    pub fn set_device_health(&mut self, device: DeviceHealth) {
+        self.protocol.health.set_device_health(device);
+    }
+
+    /// Returns what this device would report now.
+    pub fn build_health_report(&self) -> HealthReport {
+        self.protocol.health.build_report(&self.protocol.runtime.environment)
+    }
+
+    /// Returns the members of each region's first site, which hold the health reports of that region.
+    pub fn list_health_holders(&self) -> Vec<Vec<NodeId>> {
+        let configuration = self.protocol.runtime.get_configuration();
+        configuration.regions.iter().filter_map(|sites| Some(sites.0.first()?.members.to_vec())).collect()
     }
 
     /// Returns the Unix time that the schedule follows.

@@ -289,6 +289,7 @@ impl Agent {
         }
         let Protocol { deliveries, runtime, .. } = &mut successor.protocol;
         deliveries.inherit_state(&mut self.protocol.deliveries, &mut runtime.store);
+        successor.protocol.health.device = self.protocol.health.device.clone();
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
         successor.run_protocol(now, |agent| {

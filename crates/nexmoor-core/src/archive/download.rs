@@ -26,6 +26,8 @@ const RECORD_BYTES: usize = 20;
 const REPORT_BYTES: usize = 135;
 /// The index pages that count as one chunk. Most are nearly empty, and the reports of a full one take ten chunks.
 const INDEX_PAGES_PER_CHUNK: u32 = 6;
+/// The same for health reports, and for their pages, most of which are empty.
+const HEALTH_PARTS_PER_CHUNK: u32 = 3;
 const MAX_REQUEST_COUNT: u32 = 3;
 
 /// The progress of fetching one part from one device.
@@ -171,8 +173,11 @@ impl Downloads {
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
                 + environment.timing.get_local_timeout();
             chunks.record_request(index, environment.now + timeout, ());
-            let divisor =
-                if key.region == Some(PartKey::REPORT_INDEX_REGION) { INDEX_PAGES_PER_CHUNK } else { 1 };
+            let divisor = match key.region {
+                Some(PartKey::REPORT_INDEX_REGION) => INDEX_PAGES_PER_CHUNK,
+                Some(PartKey::HEALTH_REGION | PartKey::HEALTH_PAGE_REGION) => HEALTH_PARTS_PER_CHUNK,
+                _ => 1,
+            };
             self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh) / divisor);
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));

@@ -16,6 +16,7 @@ use super::{
 use crate::crypto::encode_value;
 use crate::delivery::Replica;
 use crate::environment::Environment;
+use crate::health::Health;
 use crate::manifest::SignedManifest;
 use crate::pipeline::{Computations, EncodedPart, RoundCapture};
 use crate::runtime::Runtime;
@@ -177,7 +178,15 @@ impl Archive {
     }
 
     /// Returns the part `key`.
-    pub fn find_part(&self, environment: &Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
+    pub fn find_part(
+        &self,
+        environment: &Environment,
+        health: &Health,
+        key: PartKey,
+    ) -> Option<Cow<'_, [u8]>> {
+        if let Some(bytes) = health.find_part(environment, key) {
+            return Some(bytes.into());
+        }
         if key.region == Some(PartKey::REPORT_INDEX_REGION) {
             return Some(encode_value(&self.replica.build_index_page(key.cycle)).into());
         }
@@ -191,14 +200,20 @@ impl Archive {
     }
 
     /// Sends `requester` one chunk. A request past the rate limit is dropped, and its sender repeats it.
-    pub fn handle_fetch(&mut self, runtime: &mut Runtime, requester: NodeId, key: PartKey, index: u16) {
+    pub fn handle_fetch(
+        &mut self,
+        runtime: &mut Runtime,
+        health: &Health,
+        requester: NodeId,
+        (key, index): (PartKey, u16),
+    ) {
         let (now, interval) = (runtime.environment.now, get_chunk_interval(&runtime.environment.mesh));
         let budget_time = self.budget_time.map_or(now, |time| time.max(now));
         if budget_time > now + interval * MAX_BURST_CHUNK_COUNT {
             return;
         }
         self.budget_time = Some(budget_time + interval);
-        let part = self.find_part(&runtime.environment, key).unwrap_or_default();
+        let part = self.find_part(&runtime.environment, health, key).unwrap_or_default();
         let mut chunks = part.chunks(CHUNK_BYTES);
         let (chunk_count, bytes) = (chunks.len() as u16, chunks.nth(index.into()).unwrap_or_default().into());
         runtime.send_reply(requester, &Item::Chunk(Chunk { key, index, chunk_count, bytes }));

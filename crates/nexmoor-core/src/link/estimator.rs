@@ -40,6 +40,8 @@ pub(super) struct Estimator {
     ack_airtime: Duration,
     loss: f32,
     loss_weight: f32,
+    /// The frames whose fate is known, and the lost ones among them.
+    pub frame_counts: (u64, u64),
 }
 
 impl Estimator {
@@ -60,6 +62,7 @@ impl Estimator {
             ack_airtime,
             loss: libm::powf(attempt_loss, f32::from(pacer.get_mac_retry_count()) + 1.0),
             loss_weight: PRIOR_LOSS_WEIGHT,
+            frame_counts: (0, 0),
         };
         estimator.update_median(config.expected_delay.saturating_mul(2));
         estimator
@@ -67,6 +70,11 @@ impl Estimator {
 
     pub fn get_round_trip_time(&self) -> Duration {
         self.round_trip_time
+    }
+
+    pub fn compute_recent_round_trip_time(&self) -> Duration {
+        let mut samples = self.recent_samples;
+        *samples.select_nth_unstable((RECENT_SAMPLE_COUNT - 1) / 2).1
     }
 
     pub fn get_loss(&self) -> f32 {
@@ -103,6 +111,7 @@ impl Estimator {
     }
 
     pub fn record_delivery(&mut self, is_lost: bool) {
+        self.frame_counts = (self.frame_counts.0 + 1, self.frame_counts.1 + u64::from(is_lost));
         self.loss_weight = (self.loss_weight + 1.0).min(MAX_LOSS_WEIGHT);
         self.loss += (f32::from(is_lost) - self.loss) / self.loss_weight;
     }

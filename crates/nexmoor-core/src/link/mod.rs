@@ -115,6 +115,12 @@ pub struct LinkStatistics {
     pub is_budget_exhausted: bool,
     /// The smoothed round-trip time, without airtime and acknowledgment delay.
     pub round_trip_time: Duration,
+    /// The median of the latest four round trips, which follows a change on an idle link too.
+    pub recent_round_trip_time: Duration,
+    /// The frames to the peer that are known to have arrived or to be lost.
+    pub frame_count: u64,
+    /// The lost ones among them.
+    pub lost_frame_count: u64,
     /// Whether the peer's latest 3 handshakes failed authentication. A single failure may be a bit error.
     pub has_rejected_handshake: bool,
     /// The link version of the peer's latest handshake, if it is not [`LINK_VERSION`]. 4 stands for 4 or earlier.

@@ -73,6 +73,7 @@ pub(crate) enum Topic {
     /// Of delivery reports, each by the index of the copy.
     OwnReports(usize),
     HeldReports(usize),
+    HealthReport,
 }
 
 /// The value of a topic.

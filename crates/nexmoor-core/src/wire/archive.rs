@@ -23,11 +23,17 @@ impl PartKey {
     /// The `region` that names some of those reports. The upper half of `cycle` is a serial number, and the lower half a
     /// bit mask of the offsets from it.
     pub const REPORT_REGION: ZoneId = ZoneId(u32::MAX - 4);
+    /// The `region` that names the asked device's current [`HealthReport`](crate::health::HealthReport).
+    pub const HEALTH_REGION: ZoneId = ZoneId(u32::MAX - 5);
+    /// The `region` that names a [`HealthPage`](crate::health::HealthPage), from the serial number in `cycle` on.
+    pub const HEALTH_PAGE_REGION: ZoneId = ZoneId(u32::MAX - 6);
+    /// The `region` that names the asked device's [`StepLog`](crate::health::StepLog) of `cycle`.
+    pub const STEP_REGION: ZoneId = ZoneId(u32::MAX - 7);
 
-    /// Returns whether the part is about delivery reports, so that `cycle` names no cycle, and the content may
-    /// differ when it is fetched again.
+    /// Returns whether the part is about delivery reports or health, so that the content may differ when it is fetched
+    /// again.
     pub(crate) fn has_reports(self) -> bool {
-        matches!(self.region, Some(Self::REPORT_INDEX_REGION | Self::REPORT_REGION))
+        self.region.is_some_and(|region| (Self::STEP_REGION..=Self::REPORT_INDEX_REGION).contains(&region))
     }
 }
 

@@ -14,6 +14,7 @@ use nexmoor_ledger::{
 };
 
 use crate::DashboardError;
+use crate::health::HealthReader;
 use crate::layout::Layout;
 use crate::observation::{
     CycleResult, Delay, DeviceObservation, Failure, HISTORY_CYCLE_COUNT, InputObservation, Membership,
@@ -40,6 +41,7 @@ pub(super) struct LedgerReader {
     cached_cycle: Option<(CycleKey, Observation)>,
     /// The reasons of the partial devices in the on-time history, by cycle, round and those counts.
     cached_failures: BTreeMap<(u64, u64, [u64; 2]), Vec<Reason>>,
+    health: HealthReader,
 }
 
 fn convert_water(row: &DeviceRow, stage_index: usize) -> DeviceWater {
@@ -89,7 +91,16 @@ fn get_unix_time() -> f64 {
 impl LedgerReader {
     pub fn open(path: &Path, registry: Registry) -> Result<Self, LedgerError> {
         let (ledger, cached_failures) = (Ledger::open_for_reading(path)?, BTreeMap::new());
-        Ok(Self { path: path.into(), registry, ledger, layout: None, cached_cycle: None, cached_failures })
+        let health = HealthReader::default();
+        Ok(Self {
+            path: path.into(),
+            registry,
+            ledger,
+            layout: None,
+            cached_cycle: None,
+            cached_failures,
+            health,
+        })
     }
 
     pub fn open_copy(&self) -> Result<Self, LedgerError> {
@@ -125,7 +136,7 @@ impl LedgerReader {
         }
         let mut layout = Layout::new(mesh, &title);
         layout.observer = observer.and_then(|name| layout.index.get_node(name));
-        (self.cached_cycle, self.cached_failures) = Default::default();
+        (self.cached_cycle, self.cached_failures, self.health) = Default::default();
         self.layout.insert(Arc::new(layout)).clone()
     }
 
@@ -270,7 +281,13 @@ impl LedgerReader {
             self.cached_failures.insert(key, reasons);
             (result.duration_s, result.failure) = (duration_s, result.failure.take().or(failure));
         }
-        Ok(Observation { time_s, ..observation })
+        let health = self.health.read_view(
+            &mut self.ledger,
+            layout,
+            locate_cycle(layout, time_s).0,
+            &mut observation.cycles,
+        )?;
+        Ok(Observation { time_s, health, ..observation })
     }
 
     pub fn observe_mesh(

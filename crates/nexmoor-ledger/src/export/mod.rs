@@ -1,6 +1,7 @@
 //! Writes a ledger as CSV, one cycle at a time.
 
 mod cycles;
+mod links;
 mod output;
 mod periods;
 mod spreadsheet;
@@ -15,6 +16,7 @@ use nexmoor_core::stage::Registry;
 use nexmoor_plan::build_group_key;
 
 use self::cycles::{CycleExporter, list_columns};
+pub use self::links::export_links;
 pub use self::periods::BillingPeriod;
 use self::periods::PeriodExporter;
 use crate::receipts::read_offers;

@@ -8,6 +8,7 @@ mod fleet;
 mod forgeries;
 mod format1;
 mod gaps;
+mod health;
 mod holders;
 mod offers;
 mod reading;

@@ -8,6 +8,7 @@ mod answer;
 mod claim;
 mod connection;
 mod device;
+mod device_status;
 mod epoch_values;
 mod publish;
 mod report;

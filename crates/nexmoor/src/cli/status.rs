@@ -8,14 +8,28 @@ use super::{Context, Outcome};
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
+    /// Ask this device over the mesh for its release, problems and links. If it does not answer, ask its neighbors
+    #[arg(long, value_name = "NAME")]
+    device: Option<String>,
+    /// Leave out the faults of other devices, such as absent ones
+    #[arg(long, conflicts_with = "device")]
+    local: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let status = arguments.connection.call_agent(async |client| client.get_status().await)?;
+    if let Some(device) = &arguments.device {
+        return super::device_status::print_device_status(&arguments.connection, device, context);
+    }
+    let mut status = arguments.connection.call_agent(async |client| client.get_status().await)?;
+    if arguments.local {
+        status.mesh_problems.clear();
+    }
     context.print_result(&status, || format_status(&status))?;
-    let is_healthy = status.problems.is_empty() && status.answers.iter().all(AnswerReport::is_settled);
+    let is_healthy = status.problems.is_empty()
+        && status.mesh_problems.is_empty()
+        && status.answers.iter().all(AnswerReport::is_settled);
     Ok(if is_healthy { Outcome::Success } else { Outcome::Unmet })
 }
 
@@ -92,9 +106,7 @@ fn format_status(status: &StatusReport) -> String {
     }
     lines.push(status.answers.iter().map(format_answer).fold("\n".into(), |text, answer| text + &answer));
     lines.extend(
-        status
-            .problems
-            .iter()
+        (status.problems.iter().chain(&status.mesh_problems))
             .map(|problem| format!("problem: {}\n  {}", problem.explanation, problem.remedy)),
     );
     lines.join("\n")

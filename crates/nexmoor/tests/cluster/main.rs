@@ -7,6 +7,7 @@ mod farms;
 mod harness;
 mod ledger;
 mod ledger_output;
+mod monitoring;
 mod mqtt;
 mod run;
 mod up;

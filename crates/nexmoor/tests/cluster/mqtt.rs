@@ -187,6 +187,16 @@ fn results_and_deliveries_of_running_agents_arrive_across_a_broker_restart() {
     wait_until("the delivery arrives", || {
         subscriber.list_payloads("/devices/0/delivery").iter().any(|payload| payload["delivered"] == 1.25)
     });
+    assert_eq!(send_request(agent, "POST /v1/input", &["content-type: application/json"], "{}").0, 422);
+    wait_until("the agent's own problem and a cycle's explanation arrive", || {
+        let has_problem = |payload: &Value| {
+            let device = &payload["devices"][0];
+            device["device"] == "0"
+                && device["problems"].as_array().unwrap().contains(&json!("input_refused"))
+        };
+        subscriber.list_payloads("nexmoor/health").iter().any(has_problem)
+            && !subscriber.list_cycles("nexmoor/explanation").is_empty()
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fmt::Write as _;
 use std::io::Write as _;
+use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -10,8 +11,8 @@ use anyhow::Context as _;
 use nexmoor_agent::ClientError;
 use nexmoor_ledger::{
     AgentSource, BillingPeriod, ExportOptions, ExportReport, GapState, Grouping, Ledger, LedgerError,
-    POLL_INTERVAL, Recorder, RecorderEvent, UnconfirmedCycle, Verification, export_csv, format_time,
-    list_pending_cycles, parse_time,
+    POLL_INTERVAL, Recorder, RecorderEvent, UnconfirmedCycle, Verification, export_csv, export_links,
+    format_time, list_pending_cycles, parse_time, serve_metrics,
 };
 
 use super::connection::ConnectionArguments;
@@ -25,6 +26,9 @@ const MAX_LISTED_COUNT: usize = 20;
 pub(super) struct RecordArguments {
     /// The SQLite file, which is created if it does not exist
     ledger: PathBuf,
+    /// Serve the whole fleet's Prometheus metrics at this address, under /metrics and without authentication
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_address: Option<SocketAddr>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -76,6 +80,12 @@ pub(super) fn print_notice(text: &str) {
 pub(super) fn record_rounds(arguments: RecordArguments, context: &Context) -> anyhow::Result<Outcome> {
     let mut source = AgentSource::new(arguments.connection.build_client()?)?;
     let mut recorder = Recorder::open(&arguments.ledger)?;
+    if let Some(address) = arguments.metrics_address {
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("cannot bind --metrics-address {address}"))?;
+        print_notice(&format!("serving metrics at http://{}/metrics", listener.local_addr()?));
+        serve_metrics(arguments.ledger.clone(), listener)?;
+    }
     let (interruption, mut is_agent_down) = (Interruption::register_handlers()?, false);
     print_notice(&format!("recording to {}; press Ctrl-C to stop", arguments.ledger.display()));
     while !interruption.is_requested() {
@@ -111,6 +121,7 @@ enum GroupingArgument {
     Device,
     Farm,
     Cycle,
+    Link,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -152,7 +163,7 @@ fn report_pending_cycles(ledger: &Path, interval_s: &Range<f64>) -> bool {
 pub(super) struct ExportArguments {
     /// The file that `nexmoor record` wrote
     ledger: PathBuf,
-    /// What one line covers: a device, a farm, or with `cycle` the whole mesh
+    /// What one line covers: a device, a farm, with `cycle` the whole mesh, or with `link` a measured link as in links.csv
     #[arg(long, value_enum, default_value = "device")]
     by: GroupingArgument,
     /// Sum the volumes over each UTC day or month, instead of writing each cycle
@@ -175,7 +186,7 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
     anyhow::ensure!(!context.is_json, "`export` writes CSV; leave out --json");
     let options = ExportOptions {
         grouping: match arguments.by {
-            GroupingArgument::Device => Grouping::Device,
+            GroupingArgument::Device | GroupingArgument::Link => Grouping::Device,
             GroupingArgument::Farm => Grouping::Farm,
             GroupingArgument::Cycle => Grouping::Cycle,
         },
@@ -189,6 +200,21 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         is_plain: arguments.plain,
     };
     let mut ledger = Ledger::open_for_reading(&arguments.ledger)?;
+    if matches!(arguments.by, GroupingArgument::Link) {
+        anyhow::ensure!(
+            options.total.is_none() && arguments.interval.from.is_none(),
+            "--by link writes the latest measurements before --before; leave out --total and --from"
+        );
+        match export_links(&mut ledger, &options, io::stdout().lock()) {
+            Err(LedgerError::System(error)) => return Err(error.into()),
+            Err(error) => return Err(error.into()),
+            Ok(0) => {}
+            Ok(count) => eprintln!(
+                "note: {count} links have failed, are standby or are not measured yet, and have their planned values"
+            ),
+        }
+        return Ok(Outcome::Success);
+    }
     let ExportReport { volumes, gaps, unconfirmed_cycles } =
         match export_csv(&mut ledger, &context.registry, &options, io::stdout().lock()) {
             // Only an unwrapped I/O error is recognized as a closed pipe.

@@ -6,6 +6,7 @@ mod cluster;
 mod completions;
 mod dashboard;
 mod demo;
+mod explain;
 mod generate;
 mod input_files;
 mod interruption;
@@ -53,8 +54,10 @@ enum Command {
     ActivateRelease(activate_release::Arguments),
     /// Store every binding round in a SQLite ledger, through any agent
     Record(ledger::RecordArguments),
-    /// Write a ledger as CSV, by device, farm or cycle
+    /// Write a ledger as CSV, by device, farm, cycle or link
     Export(ledger::ExportArguments),
+    /// Show where a recorded cycle has spent its time, and which link has probably delayed it
+    Explain(explain::Arguments),
     /// Check a ledger against the manifest, and recompute it
     Verify(ledger::VerifyArguments),
     /// Publish the results, deliveries and problems of a ledger to an MQTT broker, as they are recorded
@@ -93,6 +96,7 @@ impl Command {
             Self::ActivateRelease(arguments) => activate_release::run_command(arguments, context),
             Self::Record(arguments) => ledger::record_rounds(arguments, context),
             Self::Export(arguments) => ledger::export_ledger(arguments, context),
+            Self::Explain(arguments) => explain::run_command(arguments, context),
             Self::Verify(arguments) => ledger::verify_ledger(arguments, context),
             Self::Mqtt(arguments) => mqtt::run_command(arguments),
             Self::Simulate(arguments) => simulate::run_command(arguments, context),

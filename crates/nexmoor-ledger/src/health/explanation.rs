@@ -1,0 +1,238 @@
+//! Explains a cycle's duration by its critical path, and by the faulty links on or near that path.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use nexmoor_core::health::{LinkCondition, StepKind};
+use nexmoor_core::{Mesh, NodeId};
+use serde::Serialize;
+
+use super::{DeviceProblems, LinkState, PathStep};
+use crate::rows::format_variant;
+use crate::{DeviceState, Ledger, LedgerError};
+
+/// A faulty link that is farther than this from the longest delay is not named as its cause.
+const MAX_CAUSE_HOP_COUNT: usize = 3;
+/// The same for a link that is degraded or has just changed. Routes already avoid a link that had failed before.
+const MAX_ACTIVE_CAUSE_HOP_COUNT: usize = 10;
+
+/// A link that was not good in the cycle.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SuspectLink {
+    /// Its state.
+    #[serde(flatten)]
+    pub link: LinkState,
+    /// Whether its condition was another one in the cycle before.
+    pub is_new: bool,
+    /// The time that items of the critical path have spent on routes across it.
+    pub crossing_s: f64,
+    /// Its distance from the devices of the longest delay, or `None` without a critical path.
+    pub hop_count: Option<usize>,
+}
+
+/// Why a cycle took as long as it did.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CycleExplanation {
+    /// The cycle.
+    pub cycle: u64,
+    /// The Unix time at which it began.
+    pub start_unix_s: f64,
+    /// Whether the ledger holds its binding round.
+    pub is_recorded: bool,
+    /// The time from the end of the input window until the regions, and the devices that the recorder has asked, had the result.
+    pub duration_s: Option<f64>,
+    /// The workflow's `deadline`.
+    pub deadline_s: f64,
+    /// Whether the result came after the deadline, or never.
+    pub is_late: bool,
+    /// For people: the longest delay, and the link that probably caused it.
+    pub cause: String,
+    /// The critical path, oldest first.
+    pub steps: Vec<PathStep>,
+    /// The faulty links, the most suspect first.
+    pub links: Vec<SuspectLink>,
+    /// The devices that the round has not heard.
+    pub absent_devices: Vec<String>,
+    /// The devices that reported problems.
+    pub devices: Vec<DeviceProblems>,
+}
+
+/// A part of the critical path: an item in transit, or a wait at a device.
+struct Delay<'a> {
+    duration_s: f64,
+    devices: &'a [String],
+    description: String,
+}
+
+/// Returns the part of the interval that lies after the input window.
+fn measure_interval(start_s: Option<f64>, end_s: Option<f64>) -> f64 {
+    end_s.map_or(0.0, |end_s| (end_s - start_s.unwrap_or(0.0).max(0.0)).max(0.0))
+}
+
+fn list_delays(steps: &[PathStep]) -> Vec<Delay<'_>> {
+    let (mut delays, mut previous_s) = (Vec::new(), None);
+    for PathStep { kind, path, sent_s, arrived_s } in steps {
+        let (name, sender, receiver) =
+            (format_variant(kind).replace('_', " "), &path[0], &path[path.len() - 1]);
+        let duration_s = measure_interval(previous_s, *sent_s);
+        let action =
+            if *kind == StepKind::Settled { "had the result".into() } else { format!("sent its {name}") };
+        let description = format!("Device {sender} waited {duration_s:.1} s until it {action}");
+        delays.push(Delay { duration_s, devices: &path[..1], description });
+        let duration_s = measure_interval(*sent_s, *arrived_s);
+        let description = match sent_s {
+            Some(_) => {
+                format!("The {name} of device {sender} took {duration_s:.1} s to reach device {receiver}")
+            }
+            None => {
+                format!("The {name} of device {sender} reached device {receiver} after {duration_s:.1} s")
+            }
+        };
+        delays.push(Delay { duration_s, devices: path, description });
+        previous_s = *arrived_s;
+    }
+    delays
+}
+
+/// Returns the number of hops from the nearest of `devices` to each node.
+fn count_hops(mesh: &Mesh, devices: &[String]) -> Vec<Option<usize>> {
+    let is_start = |node: &NodeId| {
+        devices.iter().any(|name| mesh.get_manifest().devices[node.to_index()].name == **name)
+    };
+    let mut queue = VecDeque::from_iter(mesh.get_nodes().filter(is_start).map(|node| (node, 0)));
+    let mut hop_counts = vec![None; mesh.get_node_count()];
+    while let Some((node, hop_count)) = queue.pop_front() {
+        if hop_counts[node.to_index()].is_none() {
+            hop_counts[node.to_index()] = Some(hop_count);
+            queue.extend(mesh.get_neighbors(node).iter().map(|neighbor| (neighbor.node, hop_count + 1)));
+        }
+    }
+    hop_counts
+}
+
+impl SuspectLink {
+    fn is_active(&self) -> bool {
+        self.is_new || self.link.condition != LinkCondition::Failed
+    }
+
+    fn is_plausible_cause(&self) -> bool {
+        let max_hop_count = if self.is_active() { MAX_ACTIVE_CAUSE_HOP_COUNT } else { MAX_CAUSE_HOP_COUNT };
+        self.crossing_s > 0.0
+            || self.hop_count.map_or(self.is_active(), |hop_count| hop_count <= max_hop_count)
+    }
+}
+
+impl CycleExplanation {
+    fn describe_cause(&self, longest: Option<&Delay<'_>>) -> String {
+        let mut sentences = Vec::from_iter(longest.map(|delay| format!("{}.", delay.description)));
+        match self.steps.last() {
+            None => sentences.push("The ledger has no steps of this cycle.".into()),
+            Some(PathStep { kind: StepKind::Settled, .. }) => {}
+            Some(PathStep { kind, path, .. }) => sentences.push(format!(
+                "No device that the recorder has asked had the result; the last step was the {} of device {}.",
+                format_variant(kind).replace('_', " "),
+                path[0]
+            )),
+        }
+        if let Some(suspect) =
+            self.links.first().filter(|suspect| self.is_late && suspect.is_plausible_cause())
+        {
+            let evidence = match suspect.hop_count {
+                _ if suspect.crossing_s > 0.0 => {
+                    format!("The round spent {:.1} s on routes across it", suspect.crossing_s)
+                }
+                Some(hop_count) => format!("Its distance from that delay is {hop_count} hops"),
+                None => "It is degraded, or has just changed".into(),
+            };
+            sentences.push(format!("Probable cause: {}. {evidence}.", suspect.link.describe_link()));
+            let is_absent = |name: &&String| self.absent_devices.contains(name);
+            let absent_end = [&suspect.link.node_a, &suspect.link.node_b].into_iter().find(is_absent);
+            sentences.extend(absent_end.map(|name| format!("The round has not heard device {name}.")));
+        } else if self.is_late {
+            sentences.push("No faulty link is known near that delay.".into());
+        }
+        sentences.join(" ")
+    }
+}
+
+impl Ledger {
+    /// Returns the manifest under which `cycle` ran, or else that of the recorded cycle before it.
+    fn find_cycle_mesh(&mut self, cycle: u64) -> Result<Arc<Mesh>, LedgerError> {
+        let manifest = match self.select_cycles("cycle <= ? ORDER BY cycle DESC LIMIT 1", [cycle])?.pop() {
+            Some(row) => self.read_cycle_manifest(&row)?,
+            None => self.read_latest_manifest()?,
+        };
+        Ok(manifest.mesh.clone())
+    }
+
+    /// Returns the explanation of `cycle`, or `None` if the ledger has neither its round nor its steps.
+    pub fn explain_cycle(&mut self, cycle: u64) -> Result<Option<CycleExplanation>, LedgerError> {
+        if i64::try_from(cycle).is_err() {
+            return Ok(None);
+        }
+        let (row, steps) = (self.find_numbered_cycle(cycle)?, self.read_critical_path(cycle)?);
+        if row.is_none() && steps.is_empty() {
+            return Ok(None);
+        }
+        let mesh = self.find_cycle_mesh(cycle)?;
+        let policy = mesh.get_policy();
+        let [start_unix_s, end_unix_s] =
+            [cycle, cycle + 1].map(|cycle| policy.get_cycle_start(cycle).as_secs_f64());
+        let (health, previous) =
+            (self.read_fleet_health(&mesh, end_unix_s)?, self.read_fleet_health(&mesh, start_unix_s)?);
+        let previous_faults =
+            BTreeSet::from_iter(previous.list_faulty_links().iter().map(|link| (link.nodes, link.condition)));
+        let delays = list_delays(&steps);
+        let longest = delays.iter().max_by(|first, second| first.duration_s.total_cmp(&second.duration_s));
+        let hop_counts = count_hops(&mesh, longest.map_or(&[], |delay| delay.devices));
+        let build_suspect = |link: LinkState| {
+            let is_link = |ends: &[String]| ends.contains(&link.node_a) && ends.contains(&link.node_b);
+            let crossings = delays.iter().filter(|delay| delay.devices.windows(2).any(is_link));
+            SuspectLink {
+                is_new: !previous_faults.contains(&(link.nodes, link.condition)),
+                crossing_s: (crossings.fold(0.0, |sum, delay| sum + delay.duration_s) * 1e3).round() / 1e3,
+                hop_count: link.nodes.iter().filter_map(|node| hop_counts[node.to_index()]).min(),
+                link,
+            }
+        };
+        let mut links = Vec::from_iter(health.list_faulty_links().into_iter().map(build_suspect));
+        let rank_link =
+            |suspect: &SuspectLink| (!suspect.is_plausible_cause(), !suspect.is_active(), suspect.hop_count);
+        links.sort_by(|first, second| {
+            second.crossing_s.total_cmp(&first.crossing_s).then(rank_link(first).cmp(&rank_link(second)))
+        });
+        let settled_s =
+            steps.last().filter(|step| step.kind == StepKind::Settled).and_then(|step| step.sent_s);
+        let duration_s = row.iter().filter_map(|row| row.duration_s).chain(settled_s).reduce(f64::max);
+        let query = "SELECT device FROM devices WHERE cycle = ? AND state = ? ORDER BY device_index";
+        let mut explanation = CycleExplanation {
+            cycle,
+            start_unix_s,
+            is_recorded: row.is_some(),
+            duration_s,
+            deadline_s: policy.deadline.as_secs_f64(),
+            is_late: duration_s
+                .map_or(!steps.is_empty(), |duration_s| duration_s > policy.deadline.as_secs_f64()),
+            cause: String::new(),
+            steps: steps.clone(),
+            links,
+            absent_devices: self
+                .query_rows(query, (cycle, format_variant(DeviceState::Absent)), |row| row.get(0))?,
+            devices: health.list_device_problems(),
+        };
+        explanation.cause = explanation.describe_cause(longest);
+        Ok(Some(explanation))
+    }
+
+    /// Returns the number of the cycle that ran at `unix_s`.
+    pub fn locate_cycle(&mut self, unix_s: f64) -> Result<u64, LedgerError> {
+        let cycle = self.find_cycle(unix_s)?.map_or(0, |row| row.cycle);
+        let time = std::time::Duration::try_from_secs_f64(unix_s).unwrap_or_default();
+        Ok(self.find_cycle_mesh(cycle)?.get_policy().locate_cycle(time).0)
+    }
+
+    /// Returns the latest cycle with a critical path, or without any the latest recorded one.
+    pub fn find_latest_explained_cycle(&self) -> Result<Option<u64>, LedgerError> {
+        Ok(self.read_health_revision()?.1.or(self.find_cycle(f64::MAX)?.map(|row| row.cycle)))
+    }
+}

@@ -1,0 +1,116 @@
+//! The devices' health reports and the critical paths, from a fault in the simulator to the ledger's views.
+
+use nexmoor_core::NodeId;
+use nexmoor_core::health::{DeviceHealth, LinkCondition, StepKind};
+use nexmoor_core::wire::PartKey;
+use nexmoor_ledger::{CycleExplanation, ExportOptions, Grouping, export_links, format_metrics};
+use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::simulated_agent::{SimulatedAgent, invert_bit};
+use crate::{TemporaryLedger, build_options};
+
+const PERIOD_S: f64 = 60.0;
+/// The links of the far corner of a grid of 5 by 5 devices. The second is removed, so the first has no detour.
+const CORNER_LINKS: [[NodeId; 2]; 2] = [[NodeId(23), NodeId(24)], [NodeId(19), NodeId(24)]];
+
+fn start_simulation(cycle_count: usize) -> Simulation {
+    let overrides = [("deadline".into(), "3s".into())].into();
+    let options = build_options(25, cycle_count);
+    let options = GenerateOptions { cycle_duration_s: PERIOD_S, input_window_s: 2.0, overrides, ..options };
+    Simulation::new(&generate_scenario(&options).unwrap(), 1).unwrap()
+}
+
+fn explain_latest_cycle(ledger: &TemporaryLedger) -> CycleExplanation {
+    let mut ledger = ledger.open_ledger();
+    ledger.explain_cycle(ledger.find_latest_explained_cycle().unwrap().unwrap()).unwrap().unwrap()
+}
+
+fn export_link_rows(ledger: &TemporaryLedger, before_s: f64) -> Vec<csv::StringRecord> {
+    let options = ExportOptions {
+        grouping: Grouping::Device,
+        total: None,
+        interval_s: 0.0..before_s,
+        farm: None,
+        device: Some("24".into()),
+        is_plain: true,
+    };
+    let mut bytes = Vec::new();
+    export_links(&mut ledger.open_ledger(), &options, &mut bytes).unwrap();
+    csv::Reader::from_reader(&bytes[..]).records().map(Result::unwrap).collect()
+}
+
+#[test]
+fn a_late_cycle_is_explained_by_its_degraded_link_after_the_repair() {
+    let (mut simulation, ledger) = (start_simulation(9), TemporaryLedger::new());
+    let (mut agent, mut recorder) =
+        (SimulatedAgent::new(&mut simulation, NodeId(0)), ledger.create_recorder());
+    agent.simulation.set_link_quality(CORNER_LINKS[1], 1.0, 0.01);
+    agent.record_until(&mut recorder, 3.0 * PERIOD_S - 1.0);
+    let normal = explain_latest_cycle(&ledger);
+    let kinds = Vec::from_iter(normal.steps.iter().map(|step| step.kind));
+    assert!(!normal.is_late && !normal.cause.contains("Probable cause"), "{normal:#?}");
+    assert!(kinds.starts_with(&[StepKind::Record]) && kinds.ends_with(&[StepKind::Settled]), "{kinds:?}");
+    assert!(normal.steps.windows(2).all(|pair| pair[0].path.last() == pair[1].path.first()), "{normal:#?}");
+
+    agent.simulation.set_link_quality(CORNER_LINKS[0], 0.1, 2.5);
+    agent.record_until(&mut recorder, 5.0 * PERIOD_S - 1.0);
+    let alert_line = r#"nexmoor_fleet_link_fault{condition="degraded",node_a="23",node_b="24"} 1"#;
+    let metrics = format_metrics(&mut ledger.open_ledger()).unwrap();
+    assert!(metrics.contains(alert_line), "{metrics}");
+
+    agent.simulation.set_link_quality(CORNER_LINKS[0], 0.0, 0.01);
+    agent.record_until(&mut recorder, 9.0 * PERIOD_S - 1.0);
+    assert!(!format_metrics(&mut ledger.open_ledger()).unwrap().contains(alert_line));
+    assert!(!explain_latest_cycle(&ledger).is_late);
+    let late = ledger.open_ledger().explain_cycle(normal.cycle + 2).unwrap().unwrap();
+    assert!(late.is_late && late.cause.contains("Probable cause: link 23 to 24 is degraded"), "{late:#?}");
+    let [degraded, repaired] =
+        [late.start_unix_s + PERIOD_S, f64::MAX].map(|time_s| export_link_rows(&ledger, time_s));
+    let read_row = |row: &csv::StringRecord| (row[5].to_owned(), row[3].parse::<f64>().unwrap() > 500.0);
+    let expected = [("failed", false), ("degraded", true), ("failed", false), ("good", false)];
+    assert_eq!(
+        Vec::from_iter(degraded.iter().chain(&repaired).map(read_row)),
+        expected.map(|(condition, is_slow)| (condition.to_owned(), is_slow))
+    );
+    assert!(ledger.verify_against(&simulation).unwrap().failures.is_empty());
+}
+
+#[test]
+fn a_change_arrives_within_its_cycle_and_an_altered_report_is_not_stored() {
+    let (mut simulation, ledger) = (start_simulation(4), TemporaryLedger::new());
+    let (mut agent, mut recorder) =
+        (SimulatedAgent::new(&mut simulation, NodeId(0)), ledger.create_recorder());
+    agent.corrupt_holders = vec![NodeId(20)];
+    agent.alter_part = |key, bytes| {
+        if key.region == Some(PartKey::HEALTH_REGION) {
+            invert_bit(key, bytes);
+        }
+    };
+    agent.record_until(&mut recorder, 2.0 * PERIOD_S);
+    let health = ledger.open_ledger().read_latest_health().unwrap();
+    assert_eq!(Vec::from_iter((0..25).filter(|index| health.reports[*index].is_none())), [20]);
+    assert!(
+        health
+            .list_links()
+            .iter()
+            .all(|link| link.condition == LinkCondition::Good && link.measured.is_some())
+    );
+
+    let problems = vec!["write_failed".to_owned(), "a \"code\"\n".to_owned()];
+    let changed = DeviceHealth { release: String::new(), staged_release: Some("9.0".into()), problems };
+    let mut set_health = |health: DeviceHealth, end_s: f64| {
+        agent.simulation.update_agent(NodeId(24), |agent, _| agent.set_device_health(health));
+        agent.record_until(&mut recorder, end_s);
+        format_metrics(&mut ledger.open_ledger()).unwrap()
+    };
+    let metrics = set_health(changed, 3.0 * PERIOD_S);
+    for expected in [
+        r#"code="write_failed",device="24""#,
+        "code=\"a \\\"code\\\"\u{fffd}\"",
+        r#"staged_release="9.0"} 1"#,
+    ] {
+        assert!(metrics.contains(expected), "{expected} is not in {metrics}");
+    }
+    assert!(!set_health(DeviceHealth::default(), 4.0 * PERIOD_S).contains("nexmoor_fleet_device_problem{"));
+}

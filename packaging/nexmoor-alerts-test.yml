@@ -1,0 +1,41 @@
+# Run with `promtool test rules packaging/nexmoor-alerts-test.yml`. The cluster tests check these names against the recorder.
+rule_files: [nexmoor-alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: nexmoor_fleet_period_seconds, values: 300x30 }
+      - { series: nexmoor_fleet_deadline_seconds, values: 30x30 }
+      - { series: nexmoor_fleet_cycle_start_timestamp_seconds, values: 0+60x10 600x20 }
+      - { series: nexmoor_fleet_cycle_duration_seconds, values: 20x30 }
+      - { series: nexmoor_fleet_cycle_settling_seconds, values: 25x4 45x4 25x20 }
+      - { series: 'nexmoor_fleet_link_fault{node_a="25",node_b="31",condition="degraded"}', values: _x5 1x4 stale }
+      - { series: 'nexmoor_fleet_link_fault{node_a="1",node_b="2",condition="interrupted"}', values: 1x4 stale }
+      - { series: 'nexmoor_fleet_link_fault{node_a="1",node_b="2",condition="failed"}', values: _x5 1x9 stale }
+      - { series: 'nexmoor_fleet_devices{state="absent"}', values: 1x4 7x4 0x20 }
+      - { series: 'nexmoor_fleet_devices{state="settled"}', values: 59x4 53x4 60x20 }
+      - { series: 'nexmoor_fleet_device_unsettled{device="2",farm="North",state="absent"}', values: 1x14 stale }
+      - { series: 'nexmoor_fleet_device_problem{device="3",farm="North",code="write_failed"}', values: _x12 1x2 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="NexmoorCycleLate"}', value: 1 }
+          - { labels: '{alertname="NexmoorLinkDegraded"}', value: 1 }
+          - { labels: '{alertname="NexmoorDevicesCutOff"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - { labels: '{alertname="NexmoorLinkDown"}', value: 1 }
+          - { labels: '{alertname="NexmoorDeviceUnsettled"}', value: 1 }
+          - { labels: '{alertname="NexmoorDeviceProblem"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 28m
+        exp_samples:
+          - { labels: '{alertname="NexmoorNoCycleRecorded"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - { labels: '{alertname="NexmoorRecorderDown"}', value: 1 }
