@@ -155,8 +155,12 @@ pub enum Timer {
     PartialRelease,
     /// A site may answer the next fetches of an outcome.
     FetchRelease,
-    /// A device with an unconfirmed boot declines its units.
-    UnitDecline,
+    /// The host of a shard's unit drops a task that has not been repeated.
+    UnitTaskExpiry,
+    /// A council member lets any proposer conclude an overdue iteration.
+    IterationTakeover,
+    /// A site that has not led an iteration fetches a copy of its values.
+    DetailsCopy,
     /// A unit of an iteration may update.
     UnitUpdate,
     /// A unit samples its estimate.

@@ -3,7 +3,8 @@
 //!
 //! A monitor outlives the agents of its device, so the check also holds across rounds and restarts. Each round has
 //! its own tags, so only an honest publisher is held to that. A version starts with its round, but the rest of it
-//! must not decrease either, whatever happens to the publisher's disk and clock.
+//! must not decrease either, whatever happens to the publisher's disk and clock. A binding round's iteration goes on
+//! beside those of later rounds, so the binding rounds form one such sequence and the other rounds another.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -16,8 +17,10 @@ use nexmoor_core::stage::{
 };
 use nexmoor_core::{Mesh, NodeId, Reason, Round, Version, ZoneId};
 
-/// A stage's index, the subscribing unit, the publishing unit and its host.
-type Subscription = (usize, u32, u32, NodeId);
+/// A stage's index, and whether the round is binding.
+type Sequence = (usize, bool);
+/// The sequence, the subscribing unit, the publishing unit and its host.
+type Subscription = (Sequence, u32, u32, NodeId);
 
 struct Violation {
     publisher: NodeId,
@@ -26,8 +29,25 @@ struct Violation {
     message: String,
 }
 
+/// One update of one unit of an iteration.
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct IterateSample {
+    /// The index of the stage in the workflow.
+    pub stage_index: usize,
+    /// The unit, which is the index of a device or of a zone.
+    pub unit: u32,
+    /// The unit's updates in this round so far, this one included.
+    pub count: u32,
+    /// The largest change of an element in this update, which is the residual of the fixed-point equation. The first
+    /// update has none.
+    pub residual: Option<f64>,
+    /// The unit's values after the update.
+    pub values: Vec<f64>,
+}
+
 #[derive(Default)]
 struct Observations {
+    iterates: Vec<IterateSample>,
     versions: HashMap<Subscription, ((Round, Version), u64)>,
     iteration_count: u64,
     sample_count: u64,
@@ -39,10 +59,19 @@ struct Observations {
 pub struct VersionMonitor(Arc<Mutex<Observations>>);
 
 impl VersionMonitor {
-    /// Returns `stages` with every iteration reporting to this monitor.
-    pub fn wrap_stages(&self, stages: &[Arc<dyn Algorithm>]) -> Arc<[Arc<dyn Algorithm>]> {
+    /// Returns `stages` with every iteration reporting to this monitor. With `traces_iterations`, it records each update.
+    pub fn wrap_stages(
+        &self,
+        stages: &[Arc<dyn Algorithm>],
+        traces_iterations: bool,
+    ) -> Arc<[Arc<dyn Algorithm>]> {
         let wrap_stage = |(stage_index, inner): (usize, &Arc<dyn Algorithm>)| -> Arc<dyn Algorithm> {
-            Arc::new(MonitoredAlgorithm { inner: inner.clone(), stage_index, monitor: self.clone() })
+            Arc::new(MonitoredAlgorithm {
+                inner: inner.clone(),
+                stage_index,
+                monitor: self.clone(),
+                traces_iterations,
+            })
         };
         stages.iter().enumerate().map(wrap_stage).collect()
     }
@@ -56,6 +85,11 @@ impl VersionMonitor {
             .collect()
     }
 
+    /// Returns the updates since the previous call.
+    pub fn take_iterates(&self) -> Vec<IterateSample> {
+        std::mem::take(&mut self.lock_observations().iterates)
+    }
+
     /// Returns the number of new values that were checked.
     pub fn get_sample_count(&self) -> u64 {
         self.lock_observations().sample_count
@@ -65,12 +99,17 @@ impl VersionMonitor {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn check_samples(&self, stage_index: usize, unit: u32, serial: u64, samples: &[Sample<'_>]) {
+    fn check_samples(
+        &self,
+        sequence @ (stage_index, _): Sequence,
+        unit: u32,
+        serial: u64,
+        samples: &[Sample<'_>],
+    ) {
         let mut observations = self.lock_observations();
         for Sample { peer, publisher, version, is_new, .. } in samples {
             observations.sample_count += u64::from(*is_new);
-            let used =
-                observations.versions.insert((stage_index, unit, *peer, *publisher), (*version, serial));
+            let used = observations.versions.insert((sequence, unit, *peer, *publisher), (*version, serial));
             let is_violation = |(used, used_serial): &((Round, Version), u64)| {
                 version < used || version.1 < used.1 || (version == used && *is_new && *used_serial == serial)
             };
@@ -109,6 +148,7 @@ struct MonitoredAlgorithm {
     inner: Arc<dyn Algorithm>,
     stage_index: usize,
     monitor: VersionMonitor,
+    traces_iterations: bool,
 }
 
 #[deny(clippy::missing_trait_methods)]
@@ -208,6 +248,17 @@ impl Algorithm for MonitoredAlgorithm {
         self.inner.evaluate(context, result, cell_result, member)
     }
 
+    fn prepare_unit(
+        &self,
+        context: &Context<'_>,
+        query: &Query,
+        shard: ZoneId,
+        members: &[Member<'_>],
+    ) -> Result<Payload, StageError> {
+        record_arithmetic(members.len(), []);
+        self.inner.prepare_unit(context, query, shard, members)
+    }
+
     fn start_iteration(
         &self,
         context: &Context<'_>,
@@ -220,7 +271,9 @@ impl Algorithm for MonitoredAlgorithm {
             serial: observations.iteration_count,
             inner,
             stage_index: self.stage_index,
+            is_binding: start.is_binding,
             unit: start.unit,
+            traced_count: self.traces_iterations.then_some(0),
             monitor: self.monitor.clone(),
         }))
     }
@@ -229,8 +282,11 @@ impl Algorithm for MonitoredAlgorithm {
 struct MonitoredIteration {
     inner: Box<dyn Iteration>,
     stage_index: usize,
+    is_binding: bool,
     unit: u32,
     serial: u64,
+    /// The number of updates, if they are traced.
+    traced_count: Option<u32>,
     monitor: VersionMonitor,
 }
 
@@ -241,9 +297,18 @@ impl Iteration for MonitoredIteration {
     }
 
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError> {
-        self.monitor.check_samples(self.stage_index, self.unit, self.serial, samples);
+        self.monitor.check_samples((self.stage_index, self.is_binding), self.unit, self.serial, samples);
         record_arithmetic(1, samples.iter().map(|sample| sample.value));
-        self.inner.update(query, samples)
+        let Some(count) = &mut self.traced_count else { return self.inner.update(query, samples) };
+        let previous = self.inner.get_iterate().to_vec();
+        let (update, values) = (self.inner.update(query, samples), self.inner.get_iterate().to_vec());
+        let changes = values.iter().zip(previous).map(|(value, previous)| (value - previous).abs());
+        let residual = changes.reduce(f64::max).filter(|_| *count > 0);
+        *count += 1;
+        let sample =
+            IterateSample { stage_index: self.stage_index, unit: self.unit, count: *count, residual, values };
+        self.monitor.lock_observations().iterates.push(sample);
+        update
     }
 
     fn stop_iterating(&mut self) {
@@ -252,6 +317,10 @@ impl Iteration for MonitoredIteration {
 
     fn get_commit(&self) -> Payload {
         self.inner.get_commit()
+    }
+
+    fn get_iterate(&self) -> &[f64] {
+        self.inner.get_iterate()
     }
 
     fn save_state(&self) -> Payload {
@@ -273,7 +342,7 @@ mod tests {
         let count_violations = |(serial, publisher, incarnation, sequence)| {
             let (publisher, version) = (NodeId(publisher), (Round(1), Version { incarnation, sequence }));
             monitor.check_samples(
-                0,
+                (0, true),
                 0,
                 serial,
                 &[Sample { peer: 1, publisher, version, age, is_new: true, value: &value }],
@@ -294,7 +363,7 @@ mod tests {
         for (serial, round, incarnation) in [(0, 1, 6), (1, 2, 5)] {
             let version = (Round(round), Version { incarnation, sequence: 0 });
             let sample = Sample { peer: 1, publisher: NodeId(1), version, age, is_new: true, value };
-            monitor.check_samples(0, 0, serial, &[sample]);
+            monitor.check_samples((0, true), 0, serial, &[sample]);
         }
         assert_eq!(monitor.take_violations(|_| false).len(), 1);
     }

@@ -97,6 +97,11 @@ impl Evaluator {
             .unwrap_or_default()
     }
 
+    /// Returns whether every running phase has an iteration, for which no other stage's answer waits.
+    pub fn is_releasable(&self) -> bool {
+        self.list_phases().all(|(_, phase)| phase.query.iteration.is_some())
+    }
+
     pub fn is_complete(&self) -> bool {
         self.list_phases().next().is_none()
     }

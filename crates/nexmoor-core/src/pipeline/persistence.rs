@@ -8,7 +8,6 @@ use super::region::list_iteration_keys;
 use crate::crypto::encode_value;
 use crate::runtime::Runtime;
 use crate::storage::StoredComputation;
-use crate::timer::Timer;
 
 /// A larger computation is not stored, since the tables need the rest of a state's 1 MiB.
 const MAX_STORED_BYTES: usize = 100_000;
@@ -85,18 +84,5 @@ impl Computations {
         {
             runtime.store.modify_state().member.iterations.binding = None;
         }
-    }
-
-    /// Returns whether the latest input snapshot binds the current cycle and makes progress, and has an iteration. Before its first one,
-    /// the previous binding round predicts that.
-    pub fn poll_binding_iteration(&mut self, runtime: &mut Runtime) -> bool {
-        let Some(computation) = self.find_latest(runtime) else { return false };
-        runtime.get_member_state().iterations.binding.is_some()
-            && computation.snapshot.header.binding_cycle
-                == Some(runtime.environment.get_cycle_position().cycle)
-            && !computation.evaluator.is_complete()
-            && !runtime
-                .environment
-                .poll_deadline(Timer::ComputationStall, computation.get_stall_time(&runtime.environment))
     }
 }

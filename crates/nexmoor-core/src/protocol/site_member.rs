@@ -229,8 +229,7 @@ impl SiteMember {
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
         let is_proposed = computations.find_endorsement(runtime).is_some();
         let is_computing = computations.poll_running_phases(runtime);
-        let is_iterating = computations.poll_binding_iteration(runtime);
-        self.leader.advance_batch(runtime, &self.batches, [is_proposed, is_computing, is_iterating]);
+        self.leader.advance_batch(runtime, &self.batches, [is_proposed, is_computing]);
         if let Some(site) = sites.find_site(runtime.environment.node) {
             self.tables.advance_fetches(runtime);
             self.summarizer.advance_summary(runtime, &self.batches, site, is_proposed);

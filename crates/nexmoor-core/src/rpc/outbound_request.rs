@@ -61,12 +61,13 @@ pub(crate) enum Topic {
     Advance(Digest, ZoneId, Task, bool),
     /// By the phase.
     Reduce(Digest, ZoneId),
+    /// By the phase, and the region or the shard whose commits are fetched.
     FetchCommits(Digest, ZoneId),
     Conclude(Digest),
     /// By the input snapshot.
     Release(Digest, ZoneId),
-    /// By the index of the stage, and the publishing and receiving units.
-    Iterate(usize, [u32; 2]),
+    /// By whether the round is binding, the index of the stage, and the publishing and receiving units.
+    Iterate(bool, usize, [u32; 2]),
     /// Of application pubsub, each by a serial number.
     LeaseRequest(u64),
     TagValue(u64),

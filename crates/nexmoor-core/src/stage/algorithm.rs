@@ -202,7 +202,6 @@ pub trait Algorithm: Send + Sync {
     ///
     /// `commits` is empty without an iteration. Otherwise it has one entry for the cell's unit, or one for each
     /// member, as the placement says. An entry is `None` if the unit does not exist or its host is late.
-    /// It is an empty payload if a device's unit has moved to a restarted host that cannot run it.
     /// A corrupt host or site member can substitute any valid payload. With [`Self::reads_previous_details`], it
     /// holds those details, from the root down to the cell.
     fn reduce_cell(
@@ -255,8 +254,20 @@ pub trait Algorithm: Send + Sync {
         certified_reason
     }
 
+    /// With [`Placement::Shard`](super::Placement::Shard): returns what the host of `shard` needs of its devices `members`.
+    /// It is sent over the radio, and a corrupt site member can substitute any valid payload.
+    fn prepare_unit(
+        &self,
+        _context: &Context<'_>,
+        _query: &Query,
+        _shard: ZoneId,
+        _members: &[Member<'_>],
+    ) -> Result<Payload, StageError> {
+        Ok(Payload::default())
+    }
+
     /// Starts the iteration of one device or zone at its host. It runs until the stage ends, across phases,
-    /// unless a later query moves it to another host.
+    /// unless a later query moves it to another host. The `context` of a shard's unit has only the mesh.
     fn start_iteration(
         &self,
         _context: &Context<'_>,

@@ -25,17 +25,26 @@ pub enum Placement {
     },
     /// As [`Self::Device`], but an excluded or suspended device is a unit too, with another host and no input.
     EveryDevice,
+    /// Each shard is a unit, numbered by its [`ZoneId`] and hosted by a member of its collecting site. That host holds no
+    /// table, so it starts from the output of [`Algorithm::prepare_unit`](super::Algorithm::prepare_unit).
+    Shard,
 }
 
 impl Placement {
     /// Returns whether each unit is one device.
     pub fn is_per_device(self) -> bool {
-        !matches!(self, Self::Zone { .. })
+        matches!(self, Self::Device | Self::EveryDevice)
     }
 
     /// Returns the unit that is `zone` or holds it. Returns `None` above the units, and if they are devices.
     pub fn get_unit(self, mesh: &Mesh, zone: ZoneId) -> Option<ZoneId> {
-        let Self::Zone { max_device_count } = self else { return None };
+        let max_device_count = match self {
+            Self::Device | Self::EveryDevice => return None,
+            Self::Shard => {
+                return mesh.get_path_to_root(zone).find(|zone| mesh.find_shard_index(*zone).is_some());
+            }
+            Self::Zone { max_device_count } => max_device_count,
+        };
         let limit = mesh.get_manifest().workflow.get_region_limit().min(max_device_count as usize);
         let is_small = |zone: &ZoneId| {
             mesh.get_zone_nodes(*zone).len() <= limit || mesh.get_zone(*zone).children.is_empty()
@@ -77,8 +86,12 @@ pub struct IterationStart<'a> {
     pub query: &'a Query,
     /// The unit's number.
     pub unit: u32,
-    /// The unit's devices, in the order of [`Mesh::get_zone_nodes`].
+    /// Whether the round is binding. Its iteration goes on beside those of later rounds, under separate tags.
+    pub is_binding: bool,
+    /// The unit's devices, in the order of [`Mesh::get_zone_nodes`]. It is empty with [`Placement::Shard`].
     pub members: &'a [Member<'a>],
+    /// With [`Placement::Shard`]: the output of [`Algorithm::prepare_unit`](super::Algorithm::prepare_unit).
+    pub operand: Option<&'a Payload>,
     /// [`Iteration::save_state`] at this host's latest commit for the unit, in this round or an earlier one.
     pub saved_state: Option<&'a Payload>,
 }
@@ -134,6 +147,11 @@ pub trait Iteration: Send {
 
     /// Returns the value that the phase will check.
     fn get_commit(&self) -> Payload;
+
+    /// Returns the unit's current values, for traces.
+    fn get_iterate(&self) -> &[f64] {
+        &[]
+    }
 
     /// Returns what a later iteration of this unit starts from.
     fn save_state(&self) -> Payload {

@@ -136,7 +136,7 @@ pub(super) struct OrderExtension {
 pub(super) struct State {
     pub device: Device,
     pub member: Member,
-    pub later_state: ExtendedOption<Vec<u8>, StoredIterations>,
+    pub later_state: ExtendedOption<Vec<u8>, Iterations>,
     pub index: Index,
     #[serde(skip)]
     pub order_extension: Option<OrderExtension>,
@@ -216,7 +216,16 @@ fn convert_log(log: Log) -> EarlierLog {
     }
 }
 
-fn convert_member(member: Member, iterations: StoredIterations) -> MemberState {
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Iterations {
+    signed_phase_results: alloc::collections::BTreeMap<crate::crypto::Digest, crate::crypto::Digest>,
+    binding: Option<super::StoredComputation>,
+}
+
+fn convert_member(member: Member, iterations: Iterations) -> MemberState {
+    // The format does not say whether that round was binding.
+    let signed =
+        super::iterations::SignedResults::new(member.iteration_round, iterations.signed_phase_results);
     let latest = member.chain.get_latest_decision().map(|decision| &decision.content.proposal);
     // A decided epoch that lists the nonce of an invited disk is younger than that disk.
     let listing = latest.filter(|latest| {
@@ -235,8 +244,10 @@ fn convert_member(member: Member, iterations: StoredIterations) -> MemberState {
         council_keys: member.council_keys.into_iter().map(|key| (key, None)).collect(),
         acceptor: member.acceptor,
         tables: member.tables,
-        iteration_round: member.iteration_round,
-        iterations,
+        iterations: StoredIterations {
+            signed_results: [signed.clone(), signed],
+            binding: iterations.binding,
+        },
     }
 }
 

@@ -7,10 +7,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ZoneId;
 use crate::crypto::Digest;
 use crate::stage::Payload;
 use crate::wire::{Certificate, PhaseResult};
+use crate::{Round, ZoneId};
 
 /// The progress of a binding round that has begun an iteration.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,11 +25,60 @@ pub(crate) struct StoredComputation {
 
 type ZoneDetails = BTreeMap<ZoneId, Arc<Payload>>;
 
+/// The phase results of iterations that a member has signed in one round.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SignedResults {
+    round: Round,
+    /// The digest of the phase result, by the id of its phase. It is empty if an earlier release has signed them.
+    statements: BTreeMap<Digest, Digest>,
+}
+
+impl SignedResults {
+    pub fn new(round: Round, statements: BTreeMap<Digest, Digest>) -> Self {
+        Self { round, statements }
+    }
+
+    pub fn get_round(&self) -> Round {
+        self.round
+    }
+
+    /// Returns whether the member may sign `statement` for `phase` of `round`, or `None` if it first has to store that.
+    pub fn find_permission(&self, round: Round, phase: Digest, statement: Digest) -> Option<bool> {
+        let is_settled = self.statements.is_empty() || self.statements.contains_key(&phase);
+        (round < self.round || (round == self.round && is_settled))
+            .then(|| round == self.round && self.statements.get(&phase) == Some(&statement))
+    }
+
+    pub fn insert_statement(&mut self, round: Round, phase: Digest, statement: Digest) {
+        if core::mem::replace(&mut self.round, round) != round {
+            self.statements.clear();
+        }
+        self.statements.insert(phase, statement);
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredIterations {
-    /// The phase result that this root member has signed for each iteration phase of its `iteration_round`. It is empty if an
-    /// earlier release has signed them.
-    pub signed_phase_results: BTreeMap<Digest, Digest>,
+    /// Those of the latest round that is not binding, and of the latest binding one.
+    pub signed_results: [SignedResults; 2],
     /// It stays until a later binding round iterates, or ends without an iteration.
     pub binding: Option<StoredComputation>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_phase_gets_one_statement_and_an_earlier_round_none() {
+        let [phase, other_phase, first, second] = [1, 2, 3, 4].map(|byte| Digest([byte; 20]));
+        let mut signed = SignedResults::new(Round(4), BTreeMap::new());
+        assert_eq!(signed.find_permission(Round(4), phase, first), Some(false));
+        assert_eq!(signed.find_permission(Round(5), phase, first), None);
+        signed.insert_statement(Round(5), phase, first);
+        let requests = [(5, phase, first), (5, phase, second), (5, other_phase, second), (4, phase, first)];
+        let permissions =
+            requests.map(|(round, phase, statement)| signed.find_permission(Round(round), phase, statement));
+        assert_eq!(permissions, [Some(true), Some(false), None, Some(false)]);
+    }
 }

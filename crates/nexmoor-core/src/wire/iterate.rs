@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Signable;
 use crate::crypto::{Digest, Signature};
-use crate::stage::Payload;
+use crate::stage::{Payload, Query};
 use crate::{NodeId, Round, Version, ZoneId};
 
 /// One unit's latest value for one peer.
@@ -14,6 +14,8 @@ use crate::{NodeId, Round, Version, ZoneId};
 pub struct Iterate {
     /// The round.
     pub round: Round,
+    /// Whether that round is binding.
+    pub is_binding: bool,
     /// The stage.
     pub stage_index: u16,
     /// The publishing unit and the receiving unit.
@@ -36,6 +38,25 @@ impl Signable for Iterate {
     fn get_signer(&self) -> NodeId {
         self.publisher
     }
+}
+
+/// All that the host of a shard's unit needs to iterate. Nothing in it is certified, since the phase checks the result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnitTask {
+    /// The round of the input snapshot, which need not be decided yet.
+    pub round: Round,
+    /// The cycle that it binds.
+    pub binding_cycle: Option<u64>,
+    /// The stage.
+    pub stage_index: u16,
+    /// The unit.
+    pub shard: ZoneId,
+    /// The phase's query.
+    pub query: Query,
+    /// The host of each unit whose host is not the planned leader of its collecting site, ascending by unit.
+    pub other_hosts: Vec<(ZoneId, NodeId)>,
+    /// [`IterationStart::operand`](crate::stage::IterationStart::operand).
+    pub operand: Payload,
 }
 
 /// The value of one unit that a phase checks.

@@ -144,6 +144,16 @@ impl<T: Real> Algorithm for CheckedSolve<T> {
         self.solver.evaluate(context, result, cell_result, member)
     }
 
+    fn prepare_unit(
+        &self,
+        context: &Context<'_>,
+        query: &Query,
+        shard: ZoneId,
+        members: &[Member<'_>],
+    ) -> Result<Payload, StageError> {
+        self.solver.prepare_unit(context, query, shard, members)
+    }
+
     fn start_iteration(
         &self,
         context: &Context<'_>,

@@ -49,7 +49,7 @@ use self::well_range::WellRanges;
 
 /// The setting in which the planner stores the encoded [`Plan`], one byte per element.
 const PLAN_KEY: &str = "planner_data";
-const PLAN_FORMAT_VERSION: u8 = 2;
+const PLAN_FORMAT_VERSION: u8 = 3;
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.register("linear_solve", LinearSolveFactory);
@@ -71,9 +71,18 @@ const METHODS: [(&str, Method); 4] = [
     ("jacobi", Method::Jacobi),
 ];
 
+/// What one host of `jacobi` iterates.
+#[derive(Clone, Copy, PartialEq)]
+enum Unit {
+    Device,
+    Shard,
+}
+
 /// The settings that do not define the system.
 struct Options {
     method: Method,
+    /// Without one, the planner selects it.
+    unit: Option<Unit>,
     overlap: Option<u32>,
     value_bytes: Option<u8>,
     /// False gives textbook Jacobi, for comparison; see `journal/decisions/jacobi.md`.
@@ -98,6 +107,12 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
     let value_bytes = settings.get_integer_in("value_bytes", 3..=MAX_VALUE_BYTES.into())?;
     let options = Options {
         method: settings.get_choice("method", &METHODS)?.unwrap_or(Method::Auto),
+        unit: settings
+            .get_choice(
+                "unit",
+                &[("auto", None), ("device", Some(Unit::Device)), ("shard", Some(Unit::Shard))],
+            )?
+            .flatten(),
         overlap: settings.get_integer_in("overlap", 0..=MAX_OVERLAP)?,
         value_bytes: value_bytes.map(|byte_count| byte_count as u8),
         cancels_echo: settings.get_flag("echo_cancellation")?.unwrap_or(true),
@@ -117,8 +132,9 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
 /// Jacobi, keeps its meaning.
 fn decode_plan(mut bytes: Vec<u8>) -> Option<Plan> {
     match *bytes.first()? {
-        // Version 1 ends before the field `jacobi`.
-        1 => bytes.extend(encode_value(&None::<()>)),
+        // Version 1 ends before the field `jacobi`, and version 2 after it.
+        1 => bytes.extend(encode_value(&(None::<()>, false))),
+        2 => bytes.extend(encode_value(&false)),
         PLAN_FORMAT_VERSION => {}
         _ => return None,
     }

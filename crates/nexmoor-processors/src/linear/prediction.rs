@@ -7,7 +7,7 @@
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::manifest::PathSearch;
+use nexmoor_core::manifest::{Medium, PathSearch};
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
 use super::block_jacobi::check::find_open_rows;
@@ -34,6 +34,10 @@ const VALUE_FRAME_BYTES: usize = 90;
 const ITERATION_SLOWDOWN: f64 = 2.5;
 /// Jacobi's timeout over its predicted time. Detours around excluded devices take up the difference.
 const TIMEOUT_FACTOR: f64 = 2.5;
+/// A round with a check takes this many times as long as one without, since the check and the second outcome cross the mesh again.
+const CHECKED_ROUND_RATIO: f64 = 1.5;
+/// The time of an exchange between zones over that of its slowest route, since distant peers have little influence.
+const EXCHANGE_SHARE: f64 = 0.4;
 /// The routes of Jacobi's values are averaged over this many devices.
 const SAMPLED_DEVICE_COUNT: usize = 500;
 /// The model stops here and reports this many exchanges.
@@ -58,10 +62,14 @@ pub(super) struct JacobiCost {
     pub timeout_hops: u32,
     /// The time until the conclusion of a check that waits in vain for one device.
     pub failure_seconds: f64,
+    /// The time of the whole round.
+    pub round_seconds: f64,
 }
 
 pub(super) struct IterationCost {
     pub cost: Cost,
+    /// The time of the whole round.
+    pub round_seconds: f64,
     pub exchange_count: u32,
     /// The hop times of one exchange: its longest route if any site member may be the host, and the wait after each publication.
     pub exchange_hops: f64,
@@ -86,7 +94,13 @@ fn find_slowest(routes: &[Route]) -> Route {
     routes.iter().copied().max_by(|a, b| a.seconds.total_cmp(&b.seconds)).unwrap_or_default()
 }
 
-/// Returns the planned leader of the collecting site of the region that holds `zone`.
+/// Returns the planned host of `unit`.
+fn find_host(mesh: &Mesh, unit: ZoneId, has_shard_units: bool) -> NodeId {
+    let site = mesh.get_first_configuration().collecting_sites.get(&unit).filter(|_| has_shard_units);
+    site.and_then(|site| site.members.first().copied()).unwrap_or_else(|| find_leader(mesh, unit))
+}
+
+/// Returns the planned leader of the first storing site of the region that holds `zone`.
 fn find_leader(mesh: &Mesh, zone: ZoneId) -> NodeId {
     let region = mesh.get_node_region(mesh.get_zone_nodes(zone)[0]);
     mesh.get_first_configuration().get_sites(mesh, region).list_members()[0]
@@ -137,6 +151,17 @@ impl<'a> Model<'a> {
             hop_seconds: (1e-6 * total_cost_us / link_count).max(1e-3),
             repetition: 1.0 / (1.0 - mean_loss.min(0.95)),
         }
+    }
+
+    /// Returns the time of a round whose iteration takes `iteration_seconds` on radios whose frames never collide.
+    fn predict_checked_round(&self, iteration_seconds: f64) -> f64 {
+        let radio = self.mesh.get_manifest().radio;
+        let contention = match radio.medium {
+            Medium::Ideal => 1.0,
+            _ if radio.mac_retry_count == 0 => 2.0,
+            _ => 3.0,
+        };
+        CHECKED_ROUND_RATIO * self.mesh.get_round_time().as_secs_f64() + contention * iteration_seconds
     }
 
     fn get_route_seconds(&self, route: Route, byte_count: usize) -> f64 {
@@ -225,7 +250,13 @@ impl<'a> Model<'a> {
         let (check_seconds, check) = self.predict_check(system, 8);
         let bytes = check.bytes + frame_count * VALUE_FRAME_BYTES as f64 * self.repetition;
         let timeout_seconds = TIMEOUT_FACTOR * iteration_seconds + transit_seconds;
+        // All commits of a region pass through one radio.
+        let commit_counts = mesh.get_regions().iter().map(|region| mesh.get_zone_nodes(*region).len());
+        let commit_bytes = (commit_counts.max().unwrap_or(0) * COMMIT_BYTES) as u32;
+        let commit_seconds =
+            mesh.get_manifest().radio.get_airtime(commit_bytes).as_secs_f64() * self.repetition;
         JacobiCost {
+            round_seconds: self.predict_checked_round(iteration_seconds + commit_seconds),
             cost: Cost { seconds: iteration_seconds + transit_seconds + check.seconds, bytes },
             timeout_hops: (timeout_seconds / self.hop_seconds) as u32,
             failure_seconds: timeout_seconds + 2.0 * transit_seconds + check_seconds,
@@ -234,15 +265,24 @@ impl<'a> Model<'a> {
 
     /// Predicts block Jacobi by running the hosts' contraction bound in synchronous exchanges until it reaches
     /// `target`.
-    pub fn predict_iteration(&self, system: &System, subdomains: &[Subdomain], target: f64) -> IterationCost {
+    pub fn predict_iteration(
+        &self,
+        system: &System,
+        subdomains: &[Subdomain],
+        has_shard_units: bool,
+        target: f64,
+    ) -> IterationCost {
         let (mesh, exchange_count) = (self.mesh, count_exchanges(system, subdomains, target));
         // A host waits one hop time after it has published, even if its peers are on the same device.
         let (mut exchange, mut exchange_hops) = (Cost { seconds: self.hop_seconds, bytes: 0.0 }, 0.0_f64);
         for Subdomain { extent, .. } in subdomains {
-            let hosts: Vec<NodeId> = extent.peers.iter().map(|peer| find_leader(mesh, *peer)).collect();
-            for (peer, route) in
-                extent.peers.iter().zip(find_routes(mesh, find_leader(mesh, extent.unit), &hosts))
-            {
+            let hosts: Vec<NodeId> =
+                extent.peers.iter().map(|peer| find_host(mesh, *peer, has_shard_units)).collect();
+            for (peer, route) in extent.peers.iter().zip(find_routes(
+                mesh,
+                find_host(mesh, extent.unit, has_shard_units),
+                &hosts,
+            )) {
                 let byte_count = PUBLICATION_OVERHEAD_BYTES + 5 * extent.find_positions(*peer, true).len();
                 exchange.seconds = exchange.seconds.max(self.get_route_seconds(route, byte_count));
                 exchange.bytes += route.hop_count * byte_count as f64 * self.repetition;
@@ -253,6 +293,9 @@ impl<'a> Model<'a> {
         let bytes = exchanges * PUBLICATIONS_PER_EXCHANGE * exchange.bytes / mesh.get_node_count() as f64;
         IterationCost {
             cost: Cost { seconds: exchanges * exchange.seconds, bytes },
+            // The first exchange takes place while the council votes.
+            round_seconds: self
+                .predict_checked_round(EXCHANGE_SHARE * (exchanges - 1.0).max(0.0) * exchange.seconds),
             exchange_count,
             exchange_hops: exchange_hops + CERTIFICATION_HOPS + PUBLICATIONS_PER_EXCHANGE,
         }

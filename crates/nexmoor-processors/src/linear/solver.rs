@@ -128,9 +128,10 @@ impl<T: Real> LinearSolve<T> {
                 .transpose()?,
             shortens_answers,
             direct: Direct::new(mesh, system.clone(), plan.gains),
-            block_jacobi: plan
-                .block_jacobi
-                .map(|plan| BlockJacobi::new(system.clone(), BlockJacobiPlan { target, ..plan })),
+            block_jacobi: plan.block_jacobi.map(|mut block_jacobi| {
+                block_jacobi.decomposition.has_shard_units = plan.has_shard_units;
+                BlockJacobi::new(system.clone(), BlockJacobiPlan { target, ..block_jacobi })
+            }),
             target,
             value_bytes: plan.value_bytes,
             max_failure_count: plan.max_failure_count,
@@ -336,6 +337,19 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         };
         let relative_error = values.iter().map(compute_relative_error).fold(0.0, f64::max);
         Ok(Estimate { values, absolute_error, relative_error, method })
+    }
+
+    fn prepare_unit(
+        &self,
+        context: &Context<'_>,
+        query: &Query,
+        shard: ZoneId,
+        members: &[Member<'_>],
+    ) -> Result<Payload, StageError> {
+        let SweepKind::BlockJacobi(attempt) = SweepKind::from_query(query)? else {
+            return Ok(Payload::default());
+        };
+        self.get_block_jacobi()?.prepare_unit(context, &attempt, shard, members)
     }
 
     fn start_iteration(

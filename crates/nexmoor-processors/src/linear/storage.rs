@@ -135,6 +135,14 @@ pub(super) fn attach_elements(answers: Payload, elements: Vec<f64>) -> Payload {
 }
 
 impl System {
+    /// Returns the constant of `row` plus its storage term at the initial values. Iterations start from the solution for that.
+    pub fn get_initial_constant(&self, row: u32) -> f64 {
+        let stored = self.storage.as_ref().and_then(|storage| {
+            Some(storage.coefficients.get(row as usize)? * storage.initial.get(row as usize)?)
+        });
+        self.get_constant(row) + stored.unwrap_or(0.0)
+    }
+
     /// Returns the rows of `node` whose values are its state.
     fn list_state_rows(&self, node: NodeId) -> impl Iterator<Item = u32> {
         self.get_device_rows(node).iter().copied().filter(|row| self.is_solution_row(*row))

@@ -1,7 +1,7 @@
 //! Block Jacobi and its check.
 
 use nexmoor_core::manifest::Setting;
-use nexmoor_core::stage::Payload;
+use nexmoor_core::stage::{Payload, Placement};
 use nexmoor_core::{NodeId, ZoneId};
 
 use crate::driver::{Driver, assert_settles, keep_payload, scale_payload};
@@ -30,6 +30,28 @@ fn solutions_that_change_sign_pass_the_first_check() {
     for problem in [Problem::new(aquifer.matrix, "block_jacobi"), overdrawn, point_source] {
         assert_eq!(assert_settles(problem, "block_jacobi").queries.len(), 1);
     }
+}
+
+fn build_sharded(problem: Problem) -> Problem {
+    problem
+        .with_setting("method", Setting::Text("jacobi".into()))
+        .with_setting("unit", Setting::Text("shard".into()))
+}
+
+#[test]
+fn shards_pass_the_first_check_on_their_operands_alone() {
+    let aquifer = Problem::build_aquifer(24, "jacobi");
+    let overdrawn =
+        Problem { sources: (0..576).map(|node| Some(-0.4 * f64::from(node))).collect(), ..aquifer.clone() };
+    let mut driver = assert_settles(build_sharded(aquifer), "block_jacobi");
+    assert_eq!(driver.queries[0].iteration.as_ref().unwrap().placement, Placement::Shard);
+    assert_eq!(driver.queries.len(), 1);
+    driver.problem.sources[7] = Some(-30.0);
+    driver.delivery_probability = 0.1;
+    driver.assert_round_settles("block_jacobi", &keep_payload);
+    assert_eq!(driver.queries.len(), 1);
+    // The planner has expected no value near 0, so the first operands are too coarse.
+    assert!(assert_settles(build_sharded(overdrawn), "block_jacobi").queries.len() <= 2);
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nexmoor_core::stage::{
-    Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Sample, SettingError,
-    Step,
+    Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Placement, Query, Sample,
+    SettingError, Step,
 };
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
@@ -33,6 +33,8 @@ pub struct Driver {
     pub queries: Vec<Query>,
     /// Each unit's move count and iteration.
     hosts: BTreeMap<ZoneId, (u8, Box<dyn Iteration>)>,
+    /// What each unit has started from.
+    operands: BTreeMap<ZoneId, Option<Payload>>,
     /// The latest publication for each receiver and publisher, which the runtime sends again in each phase.
     published: BTreeMap<ZoneId, BTreeMap<u32, Payload>>,
     random: Random,
@@ -65,6 +67,7 @@ impl Driver {
             publication_count: 0,
             queries: Vec::new(),
             hosts: BTreeMap::new(),
+            operands: BTreeMap::new(),
             published: BTreeMap::new(),
             random: Random(11),
             problem,
@@ -105,18 +108,29 @@ impl Driver {
         let moves: BTreeMap<_, _> = query.iteration.iter().flat_map(|plan| plan.moves.clone()).collect();
         for unit in self.mesh.get_nodes().map(|node| self.get_unit(node)).collect::<BTreeSet<_>>() {
             let move_count = moves.get(&unit.0).copied().unwrap_or(0);
-            if self.hosts.get(&unit).is_none_or(|host| host.0 != move_count) {
+            let placement = query.iteration.as_ref().unwrap().placement;
+            let is_shard = placement == Placement::Shard;
+            let operand = is_shard.then(|| {
+                self.algorithm
+                    .prepare_unit(&self.get_context(), query, unit, &self.get_members(unit))
+                    .unwrap()
+            });
+            let has_new_operand =
+                self.operands.insert(unit, operand.clone()).is_none_or(|held| held != operand);
+            if has_new_operand || self.hosts.get(&unit).is_none_or(|host| host.0 != move_count) {
                 if move_count > 0 {
                     self.saved_states.remove(&unit);
                 }
-                let members = &match query.iteration.as_ref().unwrap().placement.is_per_device() {
+                let members = &match placement.is_per_device() {
                     true => vec![self.get_member(NodeId(unit.0))],
                     false => self.get_members(unit),
                 };
                 let start = IterationStart {
                     query,
                     unit: unit.0,
-                    members,
+                    is_binding: true,
+                    members: if is_shard { &[] } else { members },
+                    operand: operand.as_ref(),
                     saved_state: self.saved_states.get(&unit),
                 };
                 let iteration = self.algorithm.start_iteration(&self.get_context(), &start).unwrap();

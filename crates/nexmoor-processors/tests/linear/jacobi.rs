@@ -133,7 +133,7 @@ fn a_cell_whose_values_exceed_a_message_is_refused() {
     let wells = Some(Matrix(vec![[(0, 1.0)].into()]));
     let problem =
         Problem { side: 1, wells, row_devices: vec![0; 1369], ..Problem::build_aquifer(37, "jacobi") };
-    assert_refused(problem, "method", "1369 values");
+    assert_refused(problem.with_setting("unit", Setting::Text("device".into())), "method", "1369 values");
 }
 
 #[test]

@@ -18,6 +18,26 @@ fn auto_chooses_direct_where_jacobi_is_slow_or_may_diverge() {
 }
 
 #[test]
+fn auto_chooses_jacobi_for_a_time_step_of_a_transient_aquifer() {
+    for (side, method) in [(20, "jacobi"), (32, "block_jacobi")] {
+        let problem = Problem::new(Matrix::build_diffusion(side, 40.0, || 3.0), "auto");
+        let driver =
+            assert_settles(Problem { period: std::time::Duration::from_secs(900), ..problem }, method);
+        assert_eq!(driver.queries.len(), 1, "side {side}");
+    }
+}
+
+#[test]
+fn jacobi_takes_shards_as_units_only_where_devices_would_miss_the_deadline() {
+    assert_settles(Problem::build_aquifer(20, "jacobi"), "jacobi");
+    let stiff = Problem::new(Matrix::build_diffusion(20, 0.05, || 3.0), "jacobi");
+    let report = assert_settles(stiff.clone(), "block_jacobi").report;
+    assert!(report.last().unwrap().contains("with one for each device"), "{report:?}");
+    let report = Driver::new(stiff.with_setting("unit", Setting::Text("device".into()))).unwrap().report;
+    assert!(report.last().unwrap().contains("jacobi, as set"), "{report:?}");
+}
+
+#[test]
 fn the_report_bounds_the_spectral_radius() {
     // Interior rows have off-diagonal sums of 4 and a diagonal of 5, and no row has a larger ratio.
     let report = Driver::new(Problem::new(Matrix::build_diffusion(24, 1.0, || 1.0), "auto")).unwrap().report;

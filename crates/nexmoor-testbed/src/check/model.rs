@@ -59,7 +59,7 @@ pub fn build_solver(workflow: &Workflow) -> Result<CentralSolver, CheckError> {
 pub fn is_irrigation_workflow(workflow: &Workflow) -> bool {
     let operands =
         workflow.stages.iter().flat_map(|stage| &stage.settings).filter_map(|(key, value)| match value {
-            Setting::Text(text) if key != "method" => Some(format!("{key}={text}")),
+            Setting::Text(text) if key != "method" && key != "unit" => Some(format!("{key}={text}")),
             _ => None,
         });
     operands.eq([

@@ -211,11 +211,6 @@ impl Case {
         absence_s + if is_promised { PROMISED_SETTLE_S } else { RELAXED_SETTLE_S }
     }
 
-    /// Returns whether the last stage may run as an iteration.
-    pub(super) fn may_iterate(&self) -> bool {
-        self.options.overrides.iter().all(|(_, value)| value != "direct")
-    }
-
     /// Returns the start of the last cycle, for a mesh that has recovered by `time_s`.
     pub(super) fn find_last_cycle_start_s(&self, time_s: f64) -> f64 {
         let is_repaired = |fault: &Fault| fault.kind.is_corrupt_firmware() && !fault.is_active(self.quiet_s);

@@ -172,17 +172,9 @@ impl<'a> Recovery<'a> {
         };
         let is_bound = find_cycle(self.simulation.get_time_s()) == find_cycle(self.start_s)
             && members.iter().any(|node| !list_reasons(node).is_empty());
-        // A new basis can end an unfinished iteration: see `journal/bugs/solvers/binding_iteration_lost.md`.
-        let is_finished = self.simulation.get_history().iter().any(|event| {
-            let HistoryEvent::Answer(answer) = event else { return false };
-            answer.is_settled()
-                && answer.stage_index + 1 == STAGE_NAMES.len()
-                && answer.binding_cycle == Some(find_cycle(self.start_s))
-        });
-        let stage_count = STAGE_NAMES.len() - usize::from(self.case.may_iterate() && !is_finished);
         for node in members.iter().filter(|_| is_bound) {
             let reasons = list_reasons(node);
-            if reasons.is_empty() || reasons[..stage_count].contains(&Some(Reason::InProgress)) {
+            if reasons.is_empty() || reasons.contains(&Some(Reason::InProgress)) {
                 return Err(format!(
                     "device {} lacks binding answers at {:.2} s: reasons {reasons:?}",
                     node.0,

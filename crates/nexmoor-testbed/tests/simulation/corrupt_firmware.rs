@@ -201,8 +201,7 @@ fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: boo
 }
 
 #[test]
-#[should_panic(expected = "Some(Traffic(")]
-fn known_issue_an_item_flood_costs_per_device_jacobi_bounded_traffic() {
+fn an_item_flood_costs_jacobi_bounded_traffic() {
     let mode = ItemFlood { message_count: 5 };
     let (scenario, _) = create_scenario_with("jacobi", &mode, Placement::Central, 1);
     let history = run_scenario(&scenario, 1);

@@ -274,18 +274,6 @@ impl Collector {
         }
     }
 
-    /// Keeps new inputs out of the batches while the binding round `is_iterating`.
-    pub fn defer_inputs(&mut self, context: &Context<'_>, is_iterating: bool) {
-        let may_defer = is_iterating && self.attempt.full_poll.is_none() && !self.attempt.needs_rerun;
-        let Some(is_deferring) = self.intake.defer_inputs(context, may_defer) else { return };
-        if is_deferring {
-            self.attempt.triggers = Triggers::default();
-        }
-        // The check of the pool adds the triggers of its records.
-        self.attempt.is_checked = false;
-        self.follow_log(context);
-    }
-
     /// Leaves the lead to an earlier member that can take it, so that a stand-in yields at once.
     pub fn follow_leader(&mut self, context: &Context<'_>, actions: &mut Actions) {
         for (record, delivery) in self.intake.reclaim_records(context) {

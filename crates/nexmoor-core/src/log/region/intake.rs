@@ -37,8 +37,6 @@ pub(super) struct Admission {
 #[derive(Default)]
 pub(super) struct Intake {
     pub pool: RecordPool,
-    /// The records that [`Self::defer_inputs`] keeps out of the next batch.
-    deferred: RecordPool,
     receipts: Receipts,
     /// When each device's latest record has arrived, and in which cycle it was signed.
     arrivals: BTreeMap<NodeId, (Instant, u64)>,
@@ -63,9 +61,7 @@ impl Intake {
             matches!(record, VerifiedRecord::Attested(chunk, _)
                 if context.configuration.collecting_sites.get(&chunk.batch.header.shard) != Some(&chunk.site))
         };
-        for pool in [&mut self.pool, &mut self.deferred] {
-            pool.take_records(|pooled| is_unverifiable(&pooled.record));
-        }
+        self.pool.take_records(|pooled| is_unverifiable(&pooled.record));
     }
 
     /// Ends the complaints of the previous cycle. A record that only its budget has held back must not recruit a second leader.
@@ -106,9 +102,7 @@ impl Intake {
                 && find_arrival(record).is_some_and(|time| environment.now > time + max_wait)
                 && context.find_entry(record.node).is_none_or(|entry| has_new_input(entry, record))
         };
-        for pool in [&mut self.pool, &mut self.deferred] {
-            pool.take_records(|pooled| is_undatable(&pooled.record));
-        }
+        self.pool.take_records(|pooled| is_undatable(&pooled.record));
     }
 
     /// Drops the records that the decided table does not admit, and those of an earlier cycle that only answered its poll,
@@ -135,9 +129,7 @@ impl Intake {
     /// Drops the records of the oldest batches of `shard` if the signers could not hold them all.
     pub fn limit_shard(&mut self, context: &Context<'_>, shard: ZoneId) {
         let capacity = compute_record_capacity(context.get_mesh().get_zone_nodes(shard).len());
-        for pool in [&mut self.pool, &mut self.deferred] {
-            pool.limit_shard(shard, capacity * 3 / 4);
-        }
+        self.pool.limit_shard(shard, capacity * 3 / 4);
     }
 
     fn queue_hint(&mut self, entry: &Entry, record: &Record) {
@@ -302,36 +294,6 @@ impl Intake {
                 self.forward_record(context, (leader, record, needs_reply), actions);
             }
         }
-    }
-
-    /// Moves the records that need a new input snapshot out of the pool if `may_defer`, and otherwise back. That snapshot waits for
-    /// the binding round's iteration, and a boot in the same batch would wait with it, although the iteration needs that device as a
-    /// host. Returns whether records are deferred, if any have moved.
-    pub fn defer_inputs(&mut self, context: &Context<'_>, may_defer: bool) -> Option<bool> {
-        let get_entry =
-            |record: &Record| context.base.map(|base| base.get_entry(context.get_mesh(), record.node));
-        let changes_snapshot = |record: &Record| {
-            record.trigger == RoundTrigger::FullPoll
-                || get_entry(record).is_some_and(|entry| has_new_input(entry, record))
-        };
-        // The record of a restarted or absent device is never deferred. If it needs a new input snapshot, that takes all inputs.
-        let needs_snapshot = |record: &Record| {
-            get_entry(record).is_some_and(|entry| {
-                entry.record_round < context.latest.full_poll_round
-                    || (entry.record_version.boot != record.record_version.boot && changes_snapshot(record))
-            })
-        };
-        context.base?;
-        let is_deferring = may_defer
-            && !self.pool.list_records().any(needs_snapshot)
-            && context.find_other_leader().is_none();
-        let (source, target) = match is_deferring {
-            true => (&mut self.pool, &mut self.deferred),
-            false => (&mut self.deferred, &mut self.pool),
-        };
-        let moved = source.take_records(|pooled| !is_deferring || changes_snapshot(&pooled.record));
-        moved.iter().for_each(|record| _ = target.insert_record(record, false));
-        (!moved.is_empty()).then_some(is_deferring)
     }
 
     pub fn send_receipts(&mut self, context: &Context<'_>, actions: &mut Actions) {

@@ -293,19 +293,16 @@ impl RegionLeader {
         }
     }
 
-    /// Does the work that is due. The flags say that the next round has a proposal, that the phases of the latest one run, and
-    /// that the binding one iterates.
+    /// Does the work that is due. The flags say that the next round has a proposal, and that the phases of the latest one run.
     pub fn advance_batch(
         &mut self,
         runtime: &mut Runtime,
         batches: &Batches,
-        [is_proposed, is_computing, is_iterating]: [bool; 3],
+        [is_proposed, is_computing]: [bool; 2],
     ) {
-        let may_defer = is_iterating && !runtime.needs_full_poll();
         self.check_draft(runtime, batches);
         let (is_member, is_first, can_lead) =
             self.run_collector(runtime, batches, |collector, context, actions| {
-                collector.defer_inputs(context, may_defer);
                 collector.follow_leader(context, actions);
                 collector.intake.send_receipts(context, actions);
                 collector.follow_rivals(context, actions);

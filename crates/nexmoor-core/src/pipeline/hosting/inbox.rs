@@ -102,6 +102,7 @@ mod tests {
     fn insert_value(inbox: &mut Inbox, round: u64, sequence: u64) {
         let iterate = Iterate {
             round: Round(round),
+            is_binding: false,
             stage_index: 0,
             units: [0, 1],
             publisher: NodeId(0),

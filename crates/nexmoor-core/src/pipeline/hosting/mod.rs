@@ -1,34 +1,39 @@
 //! Runs the iterations that this device hosts, on the freshest value of each peer.
+//!
+//! An iteration belongs to its input snapshot. A later snapshot ends it, unless it is the binding one of the current cycle.
+//! So a device runs the units of at most two rounds, and no decision has to wait for an iteration.
 
 mod inbox;
 mod placement;
+mod tasks;
 mod unit;
 
 use alloc::collections::BTreeMap;
 use alloc::format;
 use alloc::string::String;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::placement::list_unit_nodes;
 pub(super) use self::placement::{find_host, is_hosted_elsewhere, list_units};
-use self::unit::{HostState, RunningPhase, SentCommit, Unit};
+use self::tasks::Tasks;
+pub(super) use self::tasks::list_other_hosts;
+use self::unit::{HostState, RunningPhase, Unit, UnitKey};
 use super::evaluator::Evaluator;
 use super::region::{build_members, evaluate_cells};
 use super::{Computations, Outcomes};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::pubsub::TagValue;
-use crate::runtime::{RequestHeader, Runtime};
-use crate::stage::{IterationStart, Member, Payload, StageError};
-use crate::timer::Timer;
-use crate::wire::Iterate;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::stage::{Context, IterationStart, Member, Placement, StageError};
+use crate::wire::{Iterate, UnitTask};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The units that this device hosts.
 #[derive(Default)]
 struct HostedUnits {
-    /// By stage index and unit number.
-    units: BTreeMap<(usize, u32), Unit>,
+    units: BTreeMap<UnitKey, Unit>,
     /// Their numbers, by phase and by the cell or region that they belong to.
     assignments: BTreeMap<(Digest, ZoneId), Vec<u32>>,
 }
@@ -37,12 +42,19 @@ struct HostedUnits {
 pub(crate) struct Hosting {
     state: HostState,
     hosted: HostedUnits,
+    tasks: Tasks,
     /// The samples that have not been published as tags, each with the index of its stage.
     new_estimates: Vec<(usize, Vec<f64>)>,
-    /// When the confirmation of this boot is overdue.
-    confirmation_deadline: Option<Instant>,
-    /// The empty commits of the units that this device has declined, by phase.
-    declined: BTreeMap<Digest, Vec<SentCommit>>,
+}
+
+impl HostState {
+    /// Returns whether this device may run the units of `round`, and from now on refuses those of the rounds that it ends.
+    ///
+    /// A unit of an earlier round would receive nothing, and would publish higher versions than the later round's.
+    fn enter_round(&mut self, round: Round, is_binding: bool) -> bool {
+        self.inboxes[..=usize::from(is_binding)].iter_mut().for_each(|inbox| inbox.set_min_round(round));
+        self.inboxes[usize::from(is_binding)].get_min_round() == round
+    }
 }
 
 impl Hosting {
@@ -53,13 +65,14 @@ impl Hosting {
 
     /// Stores an authenticated value.
     pub fn handle_iterate(&mut self, now: Instant, iterate: &Iterate, is_routed: bool) {
-        self.state.inbox.insert_value(now, iterate, is_routed);
+        self.state.inboxes[usize::from(iterate.is_binding)].insert_value(now, iterate, is_routed);
     }
 
     /// Returns when the receiving unit of `iterate` may update. That is after `now`, so that the values which are queued
     /// behind this one share the update.
     pub fn find_update_time(&self, now: Instant, iterate: &Iterate) -> Instant {
-        let unit = self.hosted.units.get(&(iterate.stage_index.into(), iterate.units[1]));
+        let (is_binding, stage_index) = (iterate.is_binding, iterate.stage_index.into());
+        let unit = self.hosted.units.get(&UnitKey { is_binding, stage_index, number: iterate.units[1] });
         unit.map_or(Instant::NEVER, |unit| unit.next_update.max(Instant(now.0 + 1)))
     }
 
@@ -77,10 +90,23 @@ impl Hosting {
             && configurations
                 .any(|(_, configuration)| configuration.get_sites(mesh, region).contains(header.author))
         {
-            self.state.request_serial += 1;
-            let request = (header.statement, self.state.request_serial);
-            self.state.commit_requests.insert((stage_index, region, header.author), request);
+            self.state.insert_request((stage_index, region, header.author), header.statement);
         }
+    }
+
+    /// Notes that a site member asks this device to host a shard's unit in the phase `header.statement`.
+    pub fn handle_task(
+        &mut self,
+        runtime: &Runtime,
+        outcomes: &Outcomes,
+        header: &RequestHeader,
+        task: &Arc<UnitTask>,
+    ) -> Result<(), Verdict> {
+        let rounds = outcomes.list_views().map(|view| view.progress.round);
+        let known_round = rounds.fold(runtime.get_latest_proposal().round, Round::max);
+        let region = self.tasks.insert_task(runtime, (header, task), known_round)?;
+        self.state.insert_request((task.stage_index.into(), region, header.author), header.statement);
+        Ok(())
     }
 
     /// Returns whether this device runs its units of the phase with `id`.
@@ -93,15 +119,26 @@ impl Hosting {
         self.hosted.units.values_mut().for_each(|unit| unit.resend_values(neighbor));
     }
 
-    /// Returns the error of an iteration of the stage at this device.
-    pub fn get_error(&self, stage_index: usize) -> Option<&StageError> {
-        let mut units = self.hosted.units.range((stage_index, 0)..=(stage_index, u32::MAX));
-        units.find_map(|(_, unit)| unit.iteration.as_ref().err())
+    fn list_stage_units(&self, round: Round, stage_index: usize) -> impl Iterator<Item = (&UnitKey, &Unit)> {
+        self.hosted
+            .units
+            .iter()
+            .filter(move |(key, unit)| (unit.round, key.stage_index) == (round, stage_index))
+    }
+
+    /// Returns the error of an iteration of the stage in `round` at this device.
+    pub fn get_error(&self, round: Round, stage_index: usize) -> Option<&StageError> {
+        self.list_stage_units(round, stage_index).find_map(|(_, unit)| unit.iteration.as_ref().err())
+    }
+
+    /// Returns the number of units that have stopped with an error.
+    pub fn count_errors(&self) -> usize {
+        self.hosted.units.values().filter(|unit| unit.iteration.is_err()).count()
     }
 
     /// Returns the latest sample of the answer of `node`, which is this device, in an iteration of `round`.
     pub fn get_estimate(&self, round: Round, stage_index: usize, node: NodeId) -> Option<&Vec<f64>> {
-        self.hosted.units.get(&(stage_index, node.0)).filter(|unit| unit.round == round)?.estimate.as_ref()
+        self.list_stage_units(round, stage_index).find(|(key, _)| key.number == node.0)?.1.estimate.as_ref()
     }
 
     /// Returns the latest sample of this device's answer in each running iteration.
@@ -125,30 +162,30 @@ impl Hosting {
         is_member: bool,
         build_members: impl Fn(&Environment, usize, &[NodeId]) -> Result<Vec<Member<'a>>, StageError>,
     ) {
-        // A site member may be rounds ahead of its own outcome, and no earlier round's value may evict one that it has used.
-        self.state.inbox.set_min_round(evaluator.header.round);
-        // A unit of an earlier round would receive nothing, and would publish higher versions than the later round's.
-        if evaluator.header.round < self.state.inbox.get_min_round() {
+        let (round, is_binding) = (evaluator.header.round, evaluator.header.binding_cycle.is_some());
+        // A site member may be rounds ahead of its own outcome.
+        if !self.state.enter_round(round, is_binding) {
             return;
         }
         for (stage_index, phase) in evaluator.list_phases() {
-            let plan = phase.query.iteration.as_ref();
-            let Some(plan) = plan.filter(|plan| is_member || plan.placement.is_per_device()) else {
+            let Some(plan) = phase.query.iteration.as_ref().filter(|plan| {
+                plan.placement.is_per_device() || (is_member && plan.placement != Placement::Shard)
+            }) else {
                 continue;
             };
             let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
-            let (context, round) = (evaluator.get_context(&mesh), evaluator.header.round);
-            let is_own = |unit: &u32| {
-                find_host(&mesh, &runtime.find_configuration(&evaluator.header), evaluator, plan, *unit)
-                    .is_some_and(|(host, _)| host == node)
-            };
+            let (context, configuration) =
+                (evaluator.get_context(&mesh), &runtime.find_configuration(&evaluator.header));
+            let find_host = &|unit| Some(find_host(&mesh, configuration, evaluator, plan, unit)?.0);
+            let is_own = |unit: &u32| find_host(*unit) == Some(node);
             let numbers = (previous.assignments.remove(&(phase.id, zone)))
                 .or_else(|| self.hosted.assignments.remove(&(phase.id, zone)))
                 .unwrap_or_else(|| {
                     list_units(&mesh, evaluator, plan, zone).into_iter().filter(is_own).collect()
                 });
+            let region = mesh.get_node_region(mesh.get_zone_nodes(zone)[0]);
             for number in numbers.iter().copied() {
-                let key = (stage_index, number);
+                let key = UnitKey { is_binding, stage_index, number };
                 if self.hosted.units.contains_key(&key) {
                     continue;
                 }
@@ -158,21 +195,19 @@ impl Hosting {
                 };
                 let start_unit = || {
                     let (environment, saved_state) =
-                        (&runtime.environment, self.state.saved_states.get(&key));
+                        (&runtime.environment, self.state.saved_states.get(&(stage_index, number)));
                     let iteration = build(environment).and_then(|members| {
-                        let start = IterationStart {
-                            query: &phase.query,
-                            unit: number,
-                            members: &members,
-                            saved_state,
-                        };
+                        let (query, members, unit) = (&phase.query, &members, number);
+                        let start =
+                            IterationStart { query, unit, is_binding, members, operand: None, saved_state };
                         environment.stages[stage_index].start_iteration(&context, &start)
                     });
                     Unit::new(environment.now, round, key, iteration)
                 };
                 let running = previous.units.remove(&key).filter(|unit| unit.round == round);
                 let mut unit = running.unwrap_or_else(start_unit);
-                unit.advance_unit(runtime, &mut self.state, &RunningPhase { evaluator, phase, plan });
+                let running = RunningPhase { phase, plan, configuration, region, find_host };
+                unit.advance_unit(runtime, &mut self.state, &running);
                 if number == node.0
                     && plan.placement.is_per_device()
                     && unit.sample_estimate(&mut runtime.environment, &context, build)
@@ -185,54 +220,45 @@ impl Hosting {
         }
     }
 
-    /// Sends an empty commit for each unit that this device cannot run because the confirmation of its boot is overdue.
-    ///
-    /// The round that confirms the boot may be waiting for the iteration. Once a unit has moved, the members wait a whole
-    /// timeout for a missing commit, while an empty one moves its unit at the next check.
-    pub fn decline_units(
-        &mut self,
-        runtime: &mut Runtime,
-        outcomes: &Outcomes,
-        computations: &mut Computations,
-    ) {
-        let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
-        let deadline = runtime.environment.now + runtime.environment.timing.get_round_timeout();
-        let deadline = *self.confirmation_deadline.get_or_insert(deadline);
-        let mut previous = core::mem::take(&mut self.declined);
-        let released = outcomes.find_pending_outcome().map(|outcome| Evaluator {
-            stages: outcome.stages.clone(),
-            ..Evaluator::new(&mesh, outcome.header.clone())
-        });
-        let computed = computations.find_latest(runtime).map(|computation| &computation.evaluator);
-        for evaluator in computed.into_iter().chain(&released) {
-            for (stage_index, phase) in evaluator.list_phases() {
-                if let Some(plan) = &phase.query.iteration
-                    && plan.placement.is_per_device()
-                    && !plan.moves.is_empty()
-                    && !self.declined.contains_key(&phase.id)
-                    && runtime.environment.poll_deadline(Timer::UnitDecline, deadline)
-                {
-                    let configuration = runtime.find_configuration(&evaluator.header);
-                    let sign_empty_commit = |unit| {
-                        let (host, region) = find_host(&mesh, &configuration, evaluator, plan, unit)?;
-                        (host == node).then(|| {
-                            SentCommit::new(&runtime.environment, phase.id, unit, region, Payload::default())
-                        })
-                    };
-                    let mut commits = previous.remove(&phase.id).unwrap_or_else(|| {
-                        let units = list_units(&mesh, evaluator, plan, ZoneId::ROOT);
-                        units.into_iter().filter_map(sign_empty_commit).collect()
-                    });
-                    for commit in &mut commits {
-                        commit.send_commit(runtime, &self.state, &evaluator.header, (stage_index, phase.id));
-                    }
-                    self.declined.insert(phase.id, commits);
-                }
-            }
+    /// Runs the shards' units for which this device holds a task.
+    fn advance_tasks(&mut self, runtime: &mut Runtime, previous: &mut HostedUnits, outcomes: &Outcomes) {
+        for (&key, held) in self.tasks.poll_tasks(&mut runtime.environment, outcomes) {
+            let is_new = core::mem::take(&mut held.is_new);
+            let (mesh, UnitTask { round, shard, operand, .. }, phase) =
+                (runtime.environment.mesh.clone(), &*held.task, &held.phase);
+            let Some(plan) =
+                phase.query.iteration.as_ref().filter(|_| self.state.enter_round(*round, key.is_binding))
+            else {
+                continue;
+            };
+            let start_unit = || {
+                let start = IterationStart {
+                    query: &phase.query,
+                    unit: key.number,
+                    is_binding: key.is_binding,
+                    members: &[],
+                    operand: Some(operand),
+                    saved_state: self.state.saved_states.get(&(key.stage_index, key.number)),
+                };
+                let algorithm = &runtime.environment.stages[key.stage_index];
+                Unit::new(
+                    runtime.environment.now,
+                    *round,
+                    key,
+                    algorithm.start_iteration(&Context::for_survey(&mesh), &start),
+                )
+            };
+            let mut unit = previous.units.remove(&key).filter(|_| !is_new).unwrap_or_else(start_unit);
+            let (configuration, find_host) =
+                (&runtime.get_configuration(), &|unit| held.find_host(&mesh, unit));
+            let running =
+                RunningPhase { phase, plan, configuration, region: mesh.get_shard_region(*shard), find_host };
+            unit.advance_unit(runtime, &mut self.state, &running);
+            self.hosted.units.insert(key, unit);
         }
     }
 
-    /// Runs the units of the latest decided round. `confirmed_round` is the first that was seen to hold this boot.
+    /// Runs the units of the latest round and of the binding one. `confirmed_round` is the first that was seen to hold this boot.
     pub fn advance_units(
         &mut self,
         runtime: &mut Runtime,
@@ -243,16 +269,20 @@ impl Hosting {
         let mut previous = core::mem::take(&mut self.hosted);
         (self.state.version.incarnation, self.state.first_own_round) =
             (crate::Version::compute_incarnation(confirmed_round), confirmed_round);
-        if let Some(view) = outcomes.get_latest() {
+        for view in outcomes.get_latest().into_iter().chain(outcomes.get_binding(runtime)) {
             let source = (&view.evaluator, runtime.environment.mesh.get_cell(runtime.environment.node));
-
             self.advance_zone(runtime, &mut previous, source, false, |environment, stage_index, nodes| {
                 nodes.iter().map(|node| view.build_member(environment, stage_index, *node)).collect()
             });
         }
-        if let Some(computation) = computations.find_latest(runtime)
-            && computation.evaluator.list_phases().any(|(_, phase)| phase.query.iteration.is_some())
-        {
+        let (latest_round, cycle) =
+            (runtime.get_latest_proposal().round, runtime.environment.get_cycle_position().cycle);
+        for computation in computations.list_mut().filter(|computation| {
+            computation.decision.is_some()
+                && (computation.proposal.round == latest_round
+                    || computation.snapshot.header.binding_cycle == Some(cycle))
+                && computation.evaluator.list_phases().any(|(_, phase)| phase.query.iteration.is_some())
+        }) {
             let mut regions: Vec<ZoneId> = computation.regions.keys().copied().collect();
             regions.retain(|region| evaluate_cells(&runtime.environment, computation, *region).is_some());
             for region in regions {
@@ -262,5 +292,6 @@ impl Hosting {
                 });
             }
         }
+        self.advance_tasks(runtime, &mut previous, outcomes);
     }
 }

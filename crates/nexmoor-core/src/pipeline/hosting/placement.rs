@@ -69,7 +69,8 @@ fn list_cell_hosts(mesh: &Mesh, evaluator: &Evaluator, plan: &IterationPlan, nod
 }
 
 /// Returns the host of `unit` and its region. Each move takes the next candidate: for a device, itself and then other
-/// devices of its cell, which get its input with their outcome; for any unit, the members of the region's sites.
+/// devices of its cell, which get its input with their outcome; for a shard, the members of its collecting site; for any
+/// unit, the members of the region's sites.
 pub(crate) fn find_host(
     mesh: &Mesh,
     configuration: &Configuration,
@@ -85,12 +86,10 @@ pub(crate) fn find_host(
     } else if plan.placement.is_per_device() {
         return Some((node, region));
     }
-    hosts.extend(
-        configuration
-            .get_sites(mesh, region)
-            .list_members()
-            .into_iter()
-            .filter(|member| is_working(evaluator, *member)),
-    );
+    let collectors =
+        configuration.collecting_sites.get(&ZoneId(unit)).filter(|_| plan.placement == Placement::Shard);
+    let collectors = collectors.iter().flat_map(|site| site.members.iter().copied());
+    let members = collectors.chain(configuration.get_sites(mesh, region).list_members());
+    hosts.extend(members.filter(|member| is_working(evaluator, *member)));
     Some((*hosts.iter().cycle().nth(plan.get_move_count(unit).into())?, region))
 }

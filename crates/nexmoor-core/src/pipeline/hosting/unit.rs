@@ -1,7 +1,7 @@
 //! One running iteration at its host: when it updates, publishes and commits.
 //!
 //! A routed value can be overtaken, and an earlier boot of this device may have used its successor. So in a round that
-//! was decided before this boot, a unit uses a routed value only if that names this boot's incarnation.
+//! an earlier boot may have taken part in, a unit uses a routed value only if that names this boot's incarnation.
 
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
@@ -9,13 +9,14 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::inbox::{Inbox, Received};
-use super::placement::find_host;
 use crate::crypto::Digest;
 use crate::environment::Environment;
-use crate::pipeline::evaluator::Evaluator;
+use crate::manifest::Configuration;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
-use crate::stage::{Context, Iteration, IterationPlan, Member, Payload, Sample, StageError, sanitize_result};
+use crate::stage::{
+    Context, Iteration, IterationPlan, Member, Payload, Placement, Sample, StageError, sanitize_result,
+};
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::Audience;
@@ -30,69 +31,77 @@ const MAX_BUDGET_REFILL_TIME: Duration = Duration::from_secs(540);
 /// What the units of one device share.
 #[derive(Default)]
 pub(super) struct HostState {
-    pub inbox: Inbox,
+    /// By whether the round is binding.
+    pub inboxes: [Inbox; 2],
     /// The version of the latest value.
     pub version: Version,
-    /// The first round that no earlier boot has taken part in.
+    /// The first round that was decided after this boot began.
     pub first_own_round: Round,
     /// The state of each stage and unit at its latest commit, for warm starts in later rounds.
     pub saved_states: BTreeMap<(usize, u32), Payload>,
-    /// By stage index, region and member: the phase whose commits it has asked for, and the request's serial.
-    pub commit_requests: BTreeMap<(usize, ZoneId, NodeId), (Digest, u64)>,
-    pub request_serial: u64,
+    /// By stage index, region and member: the latest two phases whose commits it has asked for, each with the request's serial.
+    commit_requests: BTreeMap<(usize, ZoneId, NodeId), [(Digest, u64); 2]>,
+    request_serial: u64,
 }
 
-/// A phase with an iteration.
+impl HostState {
+    /// Notes that `member` of the sites of `region` asks for the commits of `phase`.
+    pub fn insert_request(&mut self, (stage_index, region, member): (usize, ZoneId, NodeId), phase: Digest) {
+        self.request_serial += 1;
+        let requests = self.commit_requests.entry((stage_index, region, member)).or_default();
+        *requests = [(phase, self.request_serial), requests[usize::from(requests[0].0 == phase)]];
+    }
+}
+
+/// A phase with an iteration, as one of its units sees it.
 pub(super) struct RunningPhase<'a> {
-    pub evaluator: &'a Evaluator,
     pub phase: &'a Phase,
     pub plan: &'a IterationPlan,
+    pub configuration: &'a Configuration,
+    /// The region that checks the unit's commit.
+    pub region: ZoneId,
+    pub find_host: &'a dyn Fn(u32) -> Option<NodeId>,
 }
 
 /// A unit's commit in the running phase.
-pub(super) struct SentCommit {
+struct SentCommit {
     item: Item,
-    region: ZoneId,
     /// The requests up to this serial have been answered.
     answered_serial: Option<u64>,
 }
 
 impl SentCommit {
-    pub fn new(
-        environment: &Environment,
-        phase: Digest,
-        unit: u32,
-        region: ZoneId,
-        payload: Payload,
-    ) -> Self {
-        let commit = Commit { phase, unit, host: environment.node, payload };
-        Self { item: Item::Commit(Arc::new(environment.sign_value(commit))), region, answered_serial: None }
-    }
-
     /// Answers the requests for the commit. Without one, which a restart may have lost, it goes to the likely leader.
-    pub fn send_commit(
+    fn send_commit(
         &mut self,
         runtime: &mut Runtime,
         host: &HostState,
-        header: &crate::wire::RoundHeader,
-        (own_stage_index, own_phase): (usize, Digest),
+        stage_index: usize,
+        running: &RunningPhase<'_>,
     ) {
         let answered_serial = self.answered_serial.replace(host.request_serial);
-        let requests = host.commit_requests.iter().filter(|((stage_index, region, _), (phase, serial))| {
-            (*stage_index, *region, *phase) == (own_stage_index, self.region, own_phase)
-                && Some(*serial) > answered_serial
+        let is_new =
+            |(phase, serial): &(Digest, u64)| *phase == running.phase.id && Some(*serial) > answered_serial;
+        let requests = host.commit_requests.iter().filter(|((index, region, _), requests)| {
+            (*index, *region) == (stage_index, running.region) && requests.iter().any(is_new)
         });
         let members: Vec<NodeId> = requests.map(|((.., member), _)| *member).collect();
         if !members.is_empty() {
             runtime.send_item(Audience::Each, &members, &self.item);
         } else if answered_serial.is_none() {
-            let members = runtime
-                .find_configuration(header)
-                .get_sites(&runtime.environment.mesh, self.region)
-                .list_members();
+            let members =
+                running.configuration.get_sites(&runtime.environment.mesh, running.region).list_members();
             runtime.send_item(Audience::Any, &members, &self.item);
         }
     }
+}
+
+/// Names a unit among those of one device.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct UnitKey {
+    pub is_binding: bool,
+    pub stage_index: usize,
+    pub number: u32,
 }
 
 struct Peer {
@@ -107,8 +116,7 @@ struct Peer {
 
 pub(super) struct Unit {
     pub round: Round,
-    stage_index: usize,
-    number: u32,
+    key: UnitKey,
     pub iteration: Result<Box<dyn Iteration>, StageError>,
     peers: Vec<Peer>,
     phase: Digest,
@@ -131,13 +139,12 @@ impl Unit {
     pub fn new(
         start: Instant,
         round: Round,
-        (stage_index, number): (usize, u32),
+        key: UnitKey,
         iteration: Result<Box<dyn Iteration>, StageError>,
     ) -> Self {
         Self {
             round,
-            stage_index,
-            number,
+            key,
             iteration,
             peers: Vec::new(),
             phase: Digest::default(),
@@ -159,12 +166,13 @@ impl Unit {
         self.peers.iter_mut().filter(|peer| peer.host == host).for_each(|peer| peer.is_send_due = true);
     }
 
-    fn start_phase(&mut self, runtime: &Runtime, RunningPhase { evaluator, phase, plan }: &RunningPhase<'_>) {
-        let (environment, configuration) =
-            (&runtime.environment, runtime.find_configuration(&evaluator.header));
+    fn start_phase(
+        &mut self,
+        environment: &Environment,
+        RunningPhase { phase, plan, find_host, .. }: &RunningPhase<'_>,
+    ) {
         let build_peer = |unit| {
-            let (host, _) = find_host(&environment.mesh, &configuration, evaluator, plan, unit)?;
-            Some(Peer { unit, host, incarnation: None, is_send_due: true, routed: None })
+            Some(Peer { unit, host: find_host(unit)?, incarnation: None, is_send_due: true, routed: None })
         };
         self.peers = self
             .iteration
@@ -177,8 +185,10 @@ impl Unit {
         (self.phase, self.is_update_pending, self.next_update) = (phase.id, true, environment.now);
     }
 
-    fn find_value<'a>(&self, inbox: &'a Inbox, peer: &Peer) -> Option<&'a Received> {
-        inbox.find_value(self.round, peer.host, self.stage_index, [peer.unit, self.number])
+    /// Returns whether an earlier boot may have taken part in this round. A shard's unit starts before the decision.
+    fn has_restarted(&self, host: &HostState, plan: &IterationPlan) -> bool {
+        self.round < host.first_own_round
+            || (self.round == host.first_own_round && plan.placement == Placement::Shard)
     }
 
     /// Runs one update if it is due, and returns whether the iteration has converged.
@@ -188,16 +198,19 @@ impl Unit {
         host: &HostState,
         RunningPhase { phase, plan, .. }: &RunningPhase<'_>,
     ) -> bool {
-        let environment = &mut runtime.environment;
+        let (environment, inbox) =
+            (&mut runtime.environment, &host.inboxes[usize::from(self.key.is_binding)]);
         let is_usable = |held: &&Received| {
             !held.is_routed
-                || self.round >= host.first_own_round
+                || !self.has_restarted(host, plan)
                 || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
         };
-        let freshest =
-            self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
-        let has_new_value = host.inbox.serial > self.seen_serial
-            && freshest.clone().any(|held| held.serial > self.seen_serial);
+        let find_value = |peer: &Peer| {
+            inbox.find_value(self.round, peer.host, self.key.stage_index, [peer.unit, self.key.number])
+        };
+        let freshest = self.peers.iter().filter_map(|peer| find_value(peer).filter(is_usable));
+        let has_new_value =
+            inbox.serial > self.seen_serial && freshest.clone().any(|held| held.serial > self.seen_serial);
         if !((self.is_update_pending || has_new_value)
             && environment.poll_deadline(Timer::UnitUpdate, self.next_update))
         {
@@ -221,7 +234,7 @@ impl Unit {
             update.publications.iter().all(|publication| publication.value.is_valid())
         });
         let Ok(update) = update.map_err(|error| self.iteration = Err(error)) else { return false };
-        (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), host.inbox.serial);
+        (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), inbox.serial);
         self.is_estimate_stale = true;
         if self.is_update_pending || plan.placement.is_per_device() {
             self.next_update = environment.now + environment.timing.get_hop_time(1);
@@ -240,15 +253,17 @@ impl Unit {
     }
 
     /// A value goes over the link to a neighbor, and is signed and routed to any other host.
-    fn send_values(&mut self, runtime: &mut Runtime, host: &mut HostState) {
-        let (round, stage_index, node) = (self.round, self.stage_index, runtime.environment.node);
+    fn send_values(&mut self, runtime: &mut Runtime, host: &mut HostState, plan: &IterationPlan) {
+        let (round, has_restarted, node) =
+            (self.round, self.has_restarted(host, plan), runtime.environment.node);
+        let UnitKey { is_binding, stage_index, number } = self.key;
+        let inbox = &mut host.inboxes[usize::from(is_binding)];
         for peer in &mut self.peers {
-            let units = [self.number, peer.unit];
-            let received = host.inbox.find_value(round, peer.host, stage_index, [peer.unit, self.number]);
+            let units = [number, peer.unit];
+            let received = inbox.find_value(round, peer.host, stage_index, [peer.unit, number]);
             let incarnation = received.map(|held| held.iterate.version.incarnation as u32);
-            let has_restarted = received.is_some_and(|held| held.iterate.has_restarted);
-            peer.is_send_due |=
-                core::mem::replace(&mut peer.incarnation, incarnation) != incarnation && has_restarted;
+            peer.is_send_due |= core::mem::replace(&mut peer.incarnation, incarnation) != incarnation
+                && received.is_some_and(|held| held.iterate.has_restarted);
             if let Some(payload) = self
                 .published
                 .get(&Some(peer.unit))
@@ -256,10 +271,10 @@ impl Unit {
                 .filter(|_| core::mem::take(&mut peer.is_send_due))
             {
                 host.version.sequence += 1;
-                let (version, payload, has_restarted) =
-                    (host.version, payload.clone(), round < host.first_own_round);
+                let (version, payload) = (host.version, payload.clone());
                 let iterate = Iterate {
                     round,
+                    is_binding,
                     stage_index: stage_index as u16,
                     units,
                     publisher: node,
@@ -275,7 +290,7 @@ impl Unit {
                 {
                     runtime.environment.outbox.push_back((index, Message::Iterate(iterate)));
                 } else if peer.host == node {
-                    host.inbox.insert_value(runtime.environment.now, &iterate, false);
+                    inbox.insert_value(runtime.environment.now, &iterate, false);
                     runtime.environment.request_pass();
                 } else {
                     let signed = runtime
@@ -287,9 +302,11 @@ impl Unit {
             }
             if let Some((id, item)) = &peer.routed {
                 let response_time = runtime.environment.timing.get_phase_timeout() / 2;
-                runtime.rpc.publish_topic(Topic::Iterate(stage_index, units), *id, || OutboundRequest {
-                    policy: RetryPolicy { response_time, keeps_backoff: true, ..RetryPolicy::DEFAULT },
-                    ..OutboundRequest::new(Audience::Each, Vec::from([peer.host]), item.clone())
+                runtime.rpc.publish_topic(Topic::Iterate(is_binding, stage_index, units), *id, || {
+                    OutboundRequest {
+                        policy: RetryPolicy { response_time, keeps_backoff: true, ..RetryPolicy::DEFAULT },
+                        ..OutboundRequest::new(Audience::Each, Vec::from([peer.host]), item.clone())
+                    }
                 });
             }
         }
@@ -316,32 +333,24 @@ impl Unit {
         is_due
     }
 
-    fn sign_commit(
-        &self,
-        runtime: &Runtime,
-        host: &mut HostState,
-        RunningPhase { evaluator, phase, plan }: &RunningPhase<'_>,
-    ) -> Option<SentCommit> {
-        let (environment, iteration) = (&runtime.environment, self.iteration.as_ref().ok()?);
-        let (_, region) = find_host(
-            &environment.mesh,
-            &runtime.find_configuration(&evaluator.header),
-            evaluator,
-            plan,
-            self.number,
-        )?;
+    fn sign_commit(&self, environment: &Environment, host: &mut HostState) -> Option<SentCommit> {
+        let (iteration, UnitKey { stage_index, number, .. }) = (self.iteration.as_ref().ok()?, self.key);
         let payload = Some(iteration.get_commit()).filter(Payload::is_valid)?;
-        host.saved_states.insert((self.stage_index, self.number), iteration.save_state());
-        Some(SentCommit::new(environment, phase.id, self.number, region, payload))
+        host.saved_states.insert((stage_index, number), iteration.save_state());
+        let commit = Commit { phase: self.phase, unit: number, host: environment.node, payload };
+        Some(SentCommit {
+            item: Item::Commit(Arc::new(environment.sign_value(commit))),
+            answered_serial: None,
+        })
     }
 
     /// Does the work that is due.
     pub fn advance_unit(&mut self, runtime: &mut Runtime, host: &mut HostState, running: &RunningPhase<'_>) {
         if self.phase != running.phase.id {
-            self.start_phase(runtime, running);
+            self.start_phase(&runtime.environment, running);
         }
         let is_converged = self.update_iteration(runtime, host, running);
-        self.send_values(runtime, host);
+        self.send_values(runtime, host, running.plan);
         // An iteration without updates waits for a unit that has failed, and only a check moves that unit.
         // The values of a moved unit are routed, and only their repetition finds a relay that alters them.
         let timeout_count = if running.plan.moves.is_empty() { 1 } else { 2 };
@@ -355,10 +364,10 @@ impl Unit {
         if self.commit.is_none()
             && (is_converged || runtime.environment.poll_deadline(Timer::UnitCommit, deadline))
         {
-            self.commit = self.sign_commit(runtime, host, running);
+            self.commit = self.sign_commit(&runtime.environment, host);
         }
         if let Some(commit) = &mut self.commit {
-            commit.send_commit(runtime, host, &running.evaluator.header, (self.stage_index, self.phase));
+            commit.send_commit(runtime, host, self.key.stage_index, running);
         }
     }
 }

@@ -8,18 +8,19 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::state::build_members;
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
 use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
-use crate::pipeline::hosting::{find_host, list_units};
+use crate::pipeline::hosting::{find_host, list_other_hosts, list_units};
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{Runtime, Verdict};
-use crate::stage::{IterationPlan, Payload};
+use crate::stage::{IterationPlan, Payload, Placement};
 use crate::timer::Timer;
 use crate::transport::Audience;
-use crate::wire::{Commit, CommitBatch, Item, Phase, RequestBody, Signed};
+use crate::wire::{Commit, CommitBatch, Item, Phase, RequestBody, Signed, UnitTask};
 use crate::{Instant, NodeId, ZoneId};
 
 /// A batch of this size still fits in one frame with its signature and route.
@@ -135,6 +136,35 @@ pub(super) fn is_selection_acceptable(
     })
 }
 
+/// Returns the task for the host of `shard`. Its operand is empty if the stage fails there, which the check then reports.
+fn build_task(
+    environment: &Environment,
+    computation: &Computation,
+    (stage_index, phase, plan): (usize, &Phase, &IterationPlan),
+    shard: ZoneId,
+) -> UnitTask {
+    let (mesh, Computation { evaluator, configuration, .. }) = (&*environment.mesh, computation);
+    let operand = build_members(environment, computation, stage_index, mesh.get_zone_nodes(shard)).and_then(
+        |members| {
+            environment.stages[stage_index].prepare_unit(
+                &evaluator.get_context(mesh),
+                &phase.query,
+                shard,
+                &members,
+            )
+        },
+    );
+    UnitTask {
+        round: evaluator.header.round,
+        binding_cycle: evaluator.header.binding_cycle,
+        stage_index: stage_index as u16,
+        shard,
+        query: phase.query.clone(),
+        other_hosts: list_other_hosts(mesh, configuration, evaluator, plan),
+        operand: operand.ok().filter(Payload::is_valid).unwrap_or_default(),
+    }
+}
+
 /// The leader's collection of the commits of one phase.
 pub(super) struct CommitCollector {
     /// When the collection began, or the latest commit arrived.
@@ -142,6 +172,8 @@ pub(super) struct CommitCollector {
     unit_count: usize,
     /// The host and the number of each unit whose commit has not arrived.
     awaited: BTreeSet<(NodeId, u32)>,
+    /// The task of each shard's unit.
+    tasks: BTreeMap<u32, Arc<UnitTask>>,
     unsent: CommitBatch,
     /// The prefix of each batch that has been forwarded.
     pub prefixes: Vec<[u8; 8]>,
@@ -162,6 +194,7 @@ impl CommitCollector {
             last_arrival: environment.now,
             unit_count: awaited.len(),
             awaited,
+            tasks: BTreeMap::new(),
             unsent,
             prefixes: Vec::new(),
             requests: Vec::new(),
@@ -180,7 +213,9 @@ impl CommitCollector {
         self.requests.push(request);
     }
 
-    /// Fetches and forwards commits. Returns `Some` once every unit of a reachable host has committed, or the iteration has timed out.
+    /// Fetches and forwards commits. The shards' units start before the decision, and no phase is reduced before it (D3).
+    ///
+    /// Returns `Some` once every unit of a reachable host has committed, or the iteration has timed out.
     pub fn advance_collection(
         &mut self,
         runtime: &mut Runtime,
@@ -189,7 +224,8 @@ impl CommitCollector {
         members: &[NodeId],
     ) -> Option<()> {
         let Some(plan) = &phase.query.iteration else { return Some(()) };
-        computation.decision.as_ref()?;
+        let is_decided = computation.decision.is_some();
+        (is_decided || plan.placement == Placement::Shard).then_some(())?;
         let (region, now, timing) = (self.unsent.region, runtime.environment.now, runtime.environment.timing);
         let commit_time = computation.last_progress + timing.get_timeout(plan.timeout_hops);
         let store = &mut computation.regions.get_mut(&region)?.commits;
@@ -211,13 +247,40 @@ impl CommitCollector {
         };
         let is_reachable =
             |(host, _): &(NodeId, u32)| runtime.transport.is_reachable(&runtime.environment, *host);
-        if !self.awaited.iter().any(is_reachable)
-            || runtime.environment.poll_deadline(Timer::CommitTimeout, deadline)
+        if is_decided
+            && (!self.awaited.iter().any(is_reachable)
+                || runtime.environment.poll_deadline(Timer::CommitTimeout, deadline))
         {
             if !self.unsent.commits.is_empty() {
                 self.forward_batch(runtime, store, members);
             }
             return Some(());
+        }
+        if plan.placement == Placement::Shard {
+            let policy = RetryPolicy {
+                response_time: timing.get_timeout(plan.timeout_hops) / 2,
+                ..RetryPolicy::DEFAULT
+            };
+            for (host, unit) in self.awaited.iter().copied() {
+                let task = self.tasks.entry(unit).or_insert_with(|| {
+                    Arc::new(build_task(
+                        &runtime.environment,
+                        computation,
+                        (stage_index, phase, plan),
+                        ZoneId(unit),
+                    ))
+                });
+                runtime.publish_request(
+                    Topic::FetchCommits(phase.id, ZoneId(unit)),
+                    phase.id,
+                    || RequestBody::HostUnit(task.clone()),
+                    |item| OutboundRequest {
+                        policy,
+                        ..OutboundRequest::new(Audience::Each, Vec::from([host]), item)
+                    },
+                );
+            }
+            return None;
         }
         let hosts = self.awaited.iter().map(|(host, _)| *host);
         let call = runtime.publish_request(

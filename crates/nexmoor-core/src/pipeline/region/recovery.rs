@@ -39,6 +39,25 @@ fn poll_first_site(runtime: &mut Runtime, region: ZoneId, since: Instant) -> boo
     leader.is_none()
 }
 
+/// Fetches the values of the binding round's iteration, which cannot be computed again, if this member leads a site that lacks
+/// them. They then outlast the site that has led the iteration.
+pub(super) fn copy_details(
+    runtime: &mut Runtime,
+    computation: &Computation,
+    (region, site): (ZoneId, &Committee),
+) -> Option<()> {
+    let id = find_lacking_details(computation, region)?;
+    let start = computation.last_progress + runtime.environment.timing.get_phase_timeout();
+    (computation.snapshot.header.binding_cycle == Some(runtime.environment.get_cycle_position().cycle)
+        && runtime.select_leader(&site.members) == Some(runtime.environment.node)
+        && runtime.environment.poll_deadline(Timer::DetailsCopy, start))
+    .then_some(())?;
+    let holders = computation.configuration.get_sites(&runtime.environment.mesh, region).list_members();
+    Fetch { id, dependencies: Vec::from([Dependency::Details(id, region)]), holders, data: Vec::new() }
+        .publish_fetch(runtime);
+    Some(())
+}
+
 /// Fetches the phase results or the details that `site` lacks, as after a restart. A device has waited since `fetch_time`.
 pub(super) fn advance_recovery(
     runtime: &mut Runtime,

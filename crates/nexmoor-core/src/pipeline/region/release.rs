@@ -95,17 +95,18 @@ pub(super) struct Release {
     certified: Option<(Vec<Part>, Signatures)>,
 }
 
-/// Returns whether the devices need the outcome as it is: the round is complete, they have to iterate, or a stage is slow,
+/// Returns whether the devices need the outcome as it is: the round is complete, only iterations are left, or a stage is slow,
 /// which must not delay their acknowledgments. Before the decision, only a region with collecting sites gains from sending it.
 fn poll_due_release(environment: &mut Environment, computation: &Computation, region: ZoneId) -> bool {
-    let mut plans =
-        computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+    let is_releasable = computation.evaluator.is_releasable();
     if computation.decision.is_none() {
-        return computation.evaluator.is_complete() && environment.mesh.get_region_shards(region).len() > 1;
+        return is_releasable && environment.mesh.get_region_shards(region).len() > 1;
     }
     let deadline = computation.last_progress + environment.timing.get_phase_timeout();
-    plans.any(|plan| plan.placement.is_per_device())
-        || computation.evaluator.is_complete()
+    let mut plans =
+        computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+    is_releasable
+        || plans.any(|plan| plan.placement.is_per_device())
         || environment.poll_deadline(Timer::PartialRelease, deadline)
 }
 

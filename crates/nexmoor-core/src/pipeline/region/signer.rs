@@ -110,9 +110,10 @@ pub(crate) fn handle_release(
 pub(super) struct EagerSigner {
     /// The phases for whose aggregates it has voted.
     phases: Vec<Digest>,
-    /// The digest of the table and that of the complete outcome, which is built before the decision arrives.
-    outcome: Option<(Digest, Digest)>,
-    has_signed_outcome: bool,
+    /// The digest of the table with the number of phase results, and that of their outcome. It is built before the decision arrives.
+    outcome: Option<((Digest, u32), Digest)>,
+    /// The number of phase results in the latest outcome for which it has voted.
+    signed_count: Option<u32>,
 }
 
 impl EagerSigner {
@@ -137,7 +138,7 @@ impl EagerSigner {
         }
     }
 
-    /// Votes for the complete outcome for the whole region, as soon as its round is decided.
+    /// Votes for each outcome for the whole region that lacks only iterations, as soon as its round is decided.
     pub fn sign_outcome(
         &mut self,
         runtime: &mut Runtime,
@@ -146,19 +147,21 @@ impl EagerSigner {
         leader: NodeId,
     ) -> Option<()> {
         let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
-        (!self.has_signed_outcome).then_some(())?;
-        evaluate_cells(environment, computation, region).filter(|()| computation.evaluator.is_complete())?;
+        let count = computation.count_phase_results();
+        (self.signed_count != Some(count)).then_some(())?;
+        evaluate_cells(environment, computation, region)
+            .filter(|()| computation.evaluator.is_releasable())?;
         let digest = computation.proposal.tables[mesh.find_region_index(region)?];
-        if self.outcome.is_none_or(|(table, _)| table != digest) {
+        if self.outcome.is_none_or(|(version, _)| version != (digest, count)) {
             let table = &computation.regions.get(&region)?.table;
             let long_tagged = base.map(|base| base.list_long_tagged(mesh, region, table));
             let scope = OutcomeScope { long_tagged, ..OutcomeScope::default() };
             let outcomes = build_outcomes(environment, computation, region, &scope, false)?;
-            self.outcome = Some((digest, outcomes.first()?.get_digest(mesh)));
+            self.outcome = Some(((digest, count), outcomes.first()?.get_digest(mesh)));
         }
         computation.decision.as_ref()?;
         runtime.send_durable_vote(leader, self.outcome?.1);
-        self.has_signed_outcome = true;
+        self.signed_count = Some(count);
         Some(())
     }
 }

@@ -1,7 +1,7 @@
 //! Signs the phase results that this member has computed from certified values.
 
 use crate::pipeline::Computations;
-use crate::pipeline::computation::{Computation, sanitize_step};
+use crate::pipeline::computation::{Computation, get_iteration_threshold, sanitize_step};
 use crate::pipeline::reduction::{Details, hash_detail, reduce_tree};
 use crate::stage::Reduction;
 use alloc::collections::BTreeMap;
@@ -10,8 +10,9 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::stage::Step;
+use crate::timer::Timer;
 use crate::wire::{ConfirmationStatus, Dependency, PhaseResult, Statement};
-use crate::{Round, ZoneId};
+use crate::{NodeId, Round, ZoneId};
 
 /// Concludes the running phase `id` from the aggregates with these digest prefixes, if all are held.
 pub(crate) fn compute_phase_result(
@@ -52,6 +53,22 @@ pub(crate) fn compute_phase_result(
     Some((PhaseResult { phase: id, details: digests.filter(|_| has_reader).collect(), step }, details))
 }
 
+/// Returns whether `author` may have an iteration of `computation` concluded. Two proposers could split the votes, so any but
+/// the one that has led the decision, or leads now, waits until the iteration is overdue.
+fn poll_leading_proposer(runtime: &mut Runtime, computation: &Computation, author: NodeId) -> bool {
+    let (own, current) =
+        (computation.configuration.list_proposers(), runtime.get_configuration().list_proposers());
+    let decider = computation
+        .decision
+        .as_ref()
+        .and_then(|decision| own.get(decision.content.view.checked_rem(own.len() as u64)? as usize));
+    let deadline = computation.last_progress + computation.get_iteration_time(&runtime.environment);
+    decider == Some(&author)
+        || runtime.select_leader(&current) == Some(author)
+        || ((own.contains(&author) || current.contains(&author))
+            && runtime.environment.poll_deadline(Timer::IterationTakeover, deadline))
+}
+
 pub(crate) struct RootMember {
     /// An earlier boot may have concluded iterations up to this round.
     boot_iteration_round: Round,
@@ -59,7 +76,8 @@ pub(crate) struct RootMember {
 
 impl RootMember {
     pub fn new(runtime: &Runtime) -> Self {
-        Self { boot_iteration_round: runtime.get_member_state().iteration_round }
+        let [other, binding] = &runtime.get_member_state().iterations.signed_results;
+        Self { boot_iteration_round: other.get_round().max(binding.get_round()) }
     }
 
     /// Records that this member signs `statement` for an iteration phase, unless it may have signed another.
@@ -69,30 +87,27 @@ impl RootMember {
         phase: Digest,
         statement: Digest,
     ) -> bool {
-        let (round, stored_round) =
-            (computation.snapshot.header.round, runtime.get_member_state().iteration_round);
+        let header = &computation.snapshot.header;
+        let (round, index) = (header.round, usize::from(header.binding_cycle.is_some()));
         // An iteration follows its round's decision, and the earlier disk was gone before the one that confirmed this boot.
-        let is_confirmed = runtime.get_member_state().complete_from == Some(round.get_next())
-            && !runtime.is_council_abandoned;
-        let can_vote =
-            computation.configuration.roots.get(usize::from(computation.snapshot.root_index)).is_some_and(
-                |root| {
-                    runtime.can_vote(root, round) || (is_confirmed && root.contains(runtime.environment.node))
-                },
-            );
-        if !can_vote || round < stored_round {
-            return false;
-        }
-        let signed = &runtime.get_member_state().iterations.signed_phase_results;
-        if round == stored_round && (signed.is_empty() || signed.contains_key(&phase)) {
-            return signed.get(&phase) == Some(&statement);
-        }
-        let member = &mut runtime.store.modify_state().member;
-        if core::mem::replace(&mut member.iteration_round, round) != round {
-            member.iterations.signed_phase_results.clear();
-        }
-        member.iterations.signed_phase_results.insert(phase, statement);
-        true
+        let state = runtime.get_member_state();
+        let has_all_votes =
+            state.complete_from == Some(round.get_next()) || state.get_disk_history().allows_vote(round);
+        let threshold = get_iteration_threshold(
+            &runtime.environment.mesh,
+            &computation.configuration,
+            &computation.snapshot,
+        );
+        let can_vote = has_all_votes
+            && !runtime.is_council_abandoned
+            && threshold.members.contains(&runtime.environment.node);
+        let signed = &runtime.get_member_state().iterations.signed_results[index];
+        can_vote
+            && signed.find_permission(round, phase, statement).unwrap_or_else(|| {
+                let iterations = &mut runtime.store.modify_state().member.iterations;
+                iterations.signed_results[index].insert_statement(round, phase, statement);
+                true
+            })
     }
 
     pub fn handle_conclude(
@@ -117,9 +132,9 @@ impl RootMember {
         let statement = phase_result.get_digest(&runtime.environment.mesh);
         if computation.find_phase(id).is_some_and(|(_, phase)| phase.query.iteration.is_none()) {
             runtime.send_vote(header.author, statement);
-        } else if computation.configuration.list_proposers().contains(&header.author)
-            && Self::reserve_phase_result(runtime, computation, id, statement)
-        {
+        } else if !poll_leading_proposer(runtime, computation, header.author) {
+            return Verdict::Deferred;
+        } else if Self::reserve_phase_result(runtime, computation, id, statement) {
             runtime.send_durable_vote(header.author, statement);
         } else if computation.snapshot.header.round <= self.boot_iteration_round {
             runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);

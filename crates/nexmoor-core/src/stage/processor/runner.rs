@@ -239,6 +239,10 @@ impl<P: Processor> Iteration for Runner<P> {
         self.is_stopped = true;
     }
 
+    fn get_iterate(&self) -> &[f64] {
+        &self.value
+    }
+
     fn save_state(&self) -> Payload {
         let state = self.state.as_ref().map(|state| self.processor.save_state(state));
         (self.value.clone(), state.unwrap_or_default()).to_payload()

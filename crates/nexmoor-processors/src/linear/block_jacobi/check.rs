@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attempt, BlockJacobi, MAX_MAGNITUDE};
 use crate::linear::accuracy::{Accuracy, RELATIVE_FLOOR};
+use crate::linear::answers::{decode_answers, encode_answers};
 use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude, select_value_bytes};
 use crate::linear::system::System;
 
@@ -62,9 +63,21 @@ pub(in crate::linear) fn find_open_rows(mesh: &Mesh, system: &System, zone: Zone
     cut_couplings.flatten().collect()
 }
 
+/// Encodes a unit's commit as the mean of its `values` and their deviations, each rounded by at most `max_error`.
+pub(super) fn encode_commit(values: Vec<f64>, max_error: f64, is_converged: bool) -> Payload {
+    let mean = values.iter().sum::<f64>() / values.len().max(1) as f64;
+    let mut commit = encode_answers(values.into_iter().map(|value| value - mean).collect(), max_error);
+    commit.reals.push(mean);
+    commit.bytes.push(is_converged.into());
+    commit
+}
+
 /// Decodes a unit's commit: the values, and whether the host converged.
 pub(super) fn decode_commit(commit: &Payload, row_count: usize) -> Option<(Vec<f64>, bool)> {
-    let (values, is_converged) = decode_block(commit, row_count)?;
+    let mut commit = commit.clone();
+    let (mean, is_converged) = (commit.reals.pop()?, commit.bytes.pop()? != 0);
+    let values =
+        Vec::from_iter(decode_answers(&commit, row_count)?.0.into_iter().map(|deviation| mean + deviation));
     (get_max_magnitude(values.iter().copied()) <= MAX_MAGNITUDE).then_some((values, is_converged))
 }
 

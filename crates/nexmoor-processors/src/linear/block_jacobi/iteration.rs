@@ -13,9 +13,10 @@ use nexmoor_core::stage::{Iteration, Payload, Publication, Query, Sample, StageE
 use nexmoor_core::{Mesh, ZoneId};
 use serde::{Deserialize, Serialize};
 
+use super::check::encode_commit;
 use super::export::Export;
 use super::subdomain::{Extent, Subdomain};
-use super::{Attempt, BlockJacobi, BlockJacobiPlan, MAX_MAGNITUDE, UNSOLVABLE};
+use super::{Attempt, BlockJacobi, BlockJacobiPlan, MAX_MAGNITUDE, ROUNDING_SHARE, UNSOLVABLE};
 use crate::linear::direct::factors::index_labels;
 use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude};
 use crate::linear::solver::SweepKind;
@@ -71,6 +72,8 @@ pub(super) struct UnitIteration {
     /// Whether the iteration began with a solve without any terms of peers, whose ghosts have little influence.
     is_cold_start: bool,
     is_converged: bool,
+    /// The error that the rounding of the commit may add to a value.
+    commit_error: f64,
     /// Whether the host lacks airtime. It then commits at once in every attempt, until the round turns to `direct`.
     is_stopped: bool,
 }
@@ -98,7 +101,7 @@ impl UnitIteration {
         let scale_term = |(row, term): (&u32, f64)| term / system.get_entry(*row, *row);
         let get_baseline = |row: &u32| jacobi.get_baseline()[*row as usize];
         let constant_part =
-            rows[..*solved_count].iter().map(|row| scale_term((row, system.get_constant(*row))));
+            rows[..*solved_count].iter().map(|row| scale_term((row, system.get_initial_constant(*row))));
         let mut terms: Vec<f64> =
             constant_part.chain(rows[*solved_count..].iter().map(get_baseline)).collect();
         let scaled_terms = rows.iter().zip(right_hand_side).map(scale_term);
@@ -132,6 +135,7 @@ impl UnitIteration {
             restart_count: None,
             peer_target: 1.0,
             is_converged: false,
+            commit_error: 0.0,
             is_stopped: false,
             baseline: rows[..*own_count].iter().map(get_baseline).collect(),
             system: jacobi.system.clone(),
@@ -198,6 +202,16 @@ impl UnitIteration {
         if is_near_baseline { attempt.expected_floor.max(certain_floor) } else { certain_floor }
     }
 
+    /// Returns the magnitude that the precision of the commit refers to. Without an expected floor, the solution may cross zero
+    /// in another unit.
+    fn estimate_commit_floor(&self, attempt: &Attempt) -> f64 {
+        let is_near_baseline = get_max_difference(&self.values, &self.baseline) < attempt.expected_floor;
+        match is_near_baseline {
+            true => attempt.expected_floor,
+            false => 0.1 * self.plan.target.floor * get_max_magnitude(self.values.iter().copied()),
+        }
+    }
+
     /// Returns the contraction at which this unit, and every unit that it has heard of, expects to pass the check.
     fn compute_target(&self, attempt: &Attempt) -> f64 {
         let floor = self.estimate_floor(attempt);
@@ -243,6 +257,7 @@ impl Iteration for UnitIteration {
             self.accept_sample(&attempt, sample);
         }
         let (contractions, target) = (self.update_values(&attempt), self.compute_target(&attempt));
+        self.commit_error = ROUNDING_SHARE * self.plan.error_budget * self.estimate_commit_floor(&attempt);
         if self.is_stopped {
             self.is_converged = false;
             return Ok(Update { publications: Vec::new(), is_converged: true });
@@ -279,8 +294,11 @@ impl Iteration for UnitIteration {
         self.is_stopped = true;
     }
 
+    fn get_iterate(&self) -> &[f64] {
+        &self.values
+    }
+
     fn get_commit(&self) -> Payload {
-        Block::quantize(&mut self.values.clone(), self.plan.get_value_bytes())
-            .into_payload(&self.is_converged)
+        encode_commit(self.values.clone(), self.commit_error, self.is_converged)
     }
 }

@@ -1,4 +1,4 @@
-//! Asynchronous block Jacobi with overlap, one host per zone of up to a region, followed by a certified check of the residual.
+//! Asynchronous block Jacobi with overlap, one host for each shard or for each zone of up to a region, followed by a certified check of the residual.
 //!
 //! The iteration converges under any delay and loss for an H-matrix. When the check fails, the units at fault move
 //! to other hosts and a further attempt continues from the values reached.
@@ -16,7 +16,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use nexmoor_core::stage::{
-    Context, Iteration, IterationLimits, IterationPlan, IterationStart, Payload, Query, StageError,
+    Context, Iteration, IterationLimits, IterationPlan, IterationStart, Member, Payload, Query, StageError,
 };
 use nexmoor_core::{Mesh, ZoneId};
 use once_cell::race::OnceBox;
@@ -26,6 +26,7 @@ use self::check::decode_commit;
 use self::iteration::UnitIteration;
 use self::subdomain::{Decomposition, Extent};
 use super::accuracy::{Accuracy, IterationTarget, RELATIVE_FLOOR};
+use super::answers::{decode_answers, encode_answers};
 use super::encoding::{Magnitude, decode_block, select_value_bytes};
 use super::solver::SweepKind;
 use super::system::System;
@@ -35,6 +36,8 @@ const UNSOLVABLE: &str = "the unit's equations are singular or too dense";
 const MAX_MAGNITUDE: f64 = 1e150;
 /// The Gauss-Seidel sweeps that approximate the solution for the constant part.
 const BASELINE_SWEEP_COUNT: usize = 50;
+/// The share of the error budget that the rounding of an operand, or of a commit, may take.
+const ROUNDING_SHARE: f64 = 0.05;
 /// The longest timeout of one attempt, in hop times.
 const MAX_TIMEOUT_HOPS: u32 = 4_000;
 
@@ -65,7 +68,12 @@ impl BlockJacobiPlan {
     /// Returns the width of published and committed values. It suffices for a value of 0 whatever the expected
     /// floor, since the solution may cross zero in a distant unit.
     pub fn get_value_bytes(&self) -> u8 {
-        select_value_bytes(0.05 * self.error_budget * self.target.floor)
+        select_value_bytes(ROUNDING_SHARE * self.error_budget * self.target.floor)
+    }
+
+    /// Returns the error that rounding may add to an element of an operand. It is 0 if the solution may be near 0.
+    fn get_rounding_limit(&self, attempt: &Attempt) -> f64 {
+        ROUNDING_SHARE * self.error_budget * attempt.expected_floor
     }
 }
 
@@ -118,7 +126,8 @@ impl BlockJacobi {
             for row in (0..BASELINE_SWEEP_COUNT).flat_map(|_| system.get_rows()) {
                 let product: f64 =
                     system.get_entries(row).map(|(column, entry)| entry * values[column as usize]).sum();
-                values[row as usize] += (system.get_constant(row) - product) / system.get_entry(row, row);
+                values[row as usize] +=
+                    (system.get_initial_constant(row) - product) / system.get_entry(row, row);
             }
             Box::new(values)
         })
@@ -161,6 +170,44 @@ impl BlockJacobi {
         self.build_query(attempt, self.compute_timeout_hops(mesh, 0), Vec::new())
     }
 
+    /// Returns the varying part at the rows of `shard`, each divided by its diagonal entry.
+    pub fn prepare_unit(
+        &self,
+        context: &Context<'_>,
+        attempt: &Attempt,
+        shard: ZoneId,
+        members: &[Member<'_>],
+    ) -> Result<Payload, StageError> {
+        let (system, elements) = (&*self.system, self.system.read_right_hand_side(context, shard, members)?);
+        let rows = system.get_zone_rows(context.mesh, shard).zip(elements);
+        let values = rows.map(|(row, element)| {
+            (element.value - system.get_initial_constant(row)) / system.get_entry(row, row)
+        });
+        Ok(encode_answers(values.collect(), self.plan.get_rounding_limit(attempt)))
+    }
+
+    /// Returns the right-hand side at the rows of `unit`, from the members or the operand of `start`.
+    fn read_right_hand_side(
+        &self,
+        context: &Context<'_>,
+        unit: ZoneId,
+        start: &IterationStart<'_>,
+    ) -> Result<Vec<f64>, StageError> {
+        let (system, rows) = (&*self.system, || self.system.get_zone_rows(context.mesh, unit));
+        let Some(operand) = start.operand else {
+            let elements = system.read_right_hand_side(context, unit, start.members)?;
+            return Ok(elements.iter().map(|element| element.value).collect());
+        };
+        // A malformed operand counts as zeros, so that the check fails without a timeout.
+        let count = rows().count();
+        let values = decode_answers(operand, count).map_or_else(|| vec![0.0; count], |(values, _)| values);
+        let restore_element = |(row, value): (u32, f64)| {
+            system.get_initial_constant(row)
+                + value.clamp(-MAX_MAGNITUDE, MAX_MAGNITUDE) * system.get_entry(row, row)
+        };
+        Ok(rows().zip(values).map(restore_element).collect())
+    }
+
     pub fn start_iteration(
         &self,
         context: &Context<'_>,
@@ -169,11 +216,10 @@ impl BlockJacobi {
         let mesh = context.mesh;
         let unit = Some(ZoneId(start.unit)).filter(|zone| self.plan.decomposition.is_unit(mesh, *zone));
         let unit = unit.ok_or("the zone is not a unit of the iteration")?;
-        let right_hand_side = self.system.read_right_hand_side(context, unit, start.members)?;
+        let right_hand_side = self.read_right_hand_side(context, unit, start)?;
         let previous_values =
             start.saved_state.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
-        let right_hand_side = right_hand_side.iter().map(|element| element.value);
-        let iteration = UnitIteration::new(self, mesh, unit, right_hand_side, previous_values);
+        let iteration = UnitIteration::new(self, mesh, unit, right_hand_side.into_iter(), previous_values);
         Ok(Box::new(iteration.ok_or(UNSOLVABLE)?))
     }
 

@@ -21,11 +21,17 @@ pub(in crate::linear) struct Decomposition {
     pub max_device_count: u32,
     /// The couplings by which each subdomain extends beyond its unit.
     pub overlap: u32,
+    /// Whether the units are the shards instead. The plan stores it in a later field.
+    #[serde(skip)]
+    pub has_shard_units: bool,
 }
 
 impl Decomposition {
     pub fn get_placement(self) -> Placement {
-        Placement::Zone { max_device_count: self.max_device_count }
+        match self.has_shard_units {
+            true => Placement::Shard,
+            false => Placement::Zone { max_device_count: self.max_device_count },
+        }
     }
 
     pub fn get_unit(self, mesh: &Mesh, cell: ZoneId) -> ZoneId {

@@ -43,7 +43,7 @@ impl DeviceState {
         let (own_rows, floor) = (system.get_device_rows(node), plan.expected_floor);
         let responses: Vec<f64> = own_rows.iter().map(|row| plan.estimate_response(system, *row)).collect();
         let (mut bound, mut reference): (f64, Vec<f64>) =
-            (plan.cold_bound, own_rows.iter().map(|row| system.get_constant(*row)).collect());
+            (plan.cold_bound, own_rows.iter().map(|row| system.get_initial_constant(*row)).collect());
         if let Some((saved_bound, saved)) = saved_state.split_first()
             && saved.len() == own_rows.len() + rows.iterates.len()
         {

@@ -24,12 +24,18 @@ const MAX_SUBDOMAIN_SHARE: f64 = 0.75;
 const MAX_PEER_COUNT: usize = 16;
 /// A subdomain of this many rows is allowed whatever its share, as a smaller one would need dozens of exchanges.
 const MAX_WHOLE_SYSTEM_ROW_COUNT: usize = 64;
+/// The deepest overlap that the planner considers for the shards. A deeper one has too many peers.
+const MAX_SHARD_OVERLAP: u32 = 10;
 /// The first attempt's timeout over its predicted length, with two spare exchanges.
 const TIMEOUT_FACTOR: f64 = 1.1;
 
 /// Returns the largest units whose rows are few enough, and which leave at least two of them, without overlap.
 fn select_units(mesh: &Mesh, system: &System) -> Decomposition {
-    let mut decomposition = Decomposition { max_device_count: mesh.get_node_count() as u32 / 2, overlap: 0 };
+    let mut decomposition = Decomposition {
+        max_device_count: mesh.get_node_count() as u32 / 2,
+        overlap: 0,
+        has_shard_units: false,
+    };
     let is_too_large = |unit: &ZoneId| {
         !mesh.get_zone(*unit).children.is_empty()
             && system.get_zone_rows(mesh, *unit).count() > MAX_UNIT_ROW_COUNT
@@ -77,14 +83,53 @@ fn select_overlap(
     Some((candidates[index], build_subdomains(mesh, system, candidates[index])?))
 }
 
-/// Returns the method's constants, a line for the report and its cost, or why it cannot run.
+/// Returns the overlap of the shards with which their exchanges take the fewest bytes, and its subdomains. Those bytes share the
+/// few links between farms, so they decide the time.
+fn select_shard_overlap(
+    mesh: &Mesh,
+    model: &Model<'_>,
+    system: &System,
+    units: Decomposition,
+    target: f64,
+) -> Option<(Decomposition, Vec<Subdomain>)> {
+    let candidates = (0..=MAX_SHARD_OVERLAP).map_while(|overlap| {
+        let decomposition = Decomposition { overlap, ..units };
+        let subdomains = build_subdomains(mesh, system, decomposition)?;
+        let is_small =
+            subdomains.iter().all(|subdomain| subdomain.extent.solved_count <= MAX_SUBDOMAIN_ROW_COUNT);
+        is_small.then(|| {
+            (model.predict_iteration(system, &subdomains, true, target).cost.bytes, decomposition, subdomains)
+        })
+    });
+    candidates
+        .min_by(|first, second| first.0.total_cmp(&second.0))
+        .map(|(_, units, subdomains)| (units, subdomains))
+}
+
+/// Returns whether the shards can be the units: there are several, and each one's rows fit one commit.
+pub(super) fn can_host_shards(mesh: &Mesh, system: &System) -> bool {
+    let is_small = |shard: &ZoneId| system.get_zone_rows(mesh, *shard).count() <= MAX_UNIT_ROW_COUNT;
+    mesh.get_shards().len() > 1 && mesh.get_shards().iter().all(is_small)
+}
+
+/// A planned block Jacobi.
+pub(super) struct PlannedBlocks {
+    pub plan: BlockJacobiPlan,
+    /// For the report.
+    pub line: String,
+    pub cost: Cost,
+    /// The time of the whole round.
+    pub round_seconds: f64,
+}
+
+/// Returns the method, or why it cannot run.
 pub(super) fn plan_block_jacobi(
     mesh: &Mesh,
     model: &Model<'_>,
     system: &System,
-    overlap: Option<u32>,
+    (has_shard_units, overlap): (bool, Option<u32>),
     JacobiPlan { residual_gain, expected_floor, target: iteration_target, .. }: JacobiPlan,
-) -> Result<(BlockJacobiPlan, String, Cost), String> {
+) -> Result<PlannedBlocks, String> {
     // The contraction that the hosts are expected to need, in error budgets.
     let target_ratio = match (expected_floor > 0.0, system.has_varying_part()) {
         (true, true) => 10.0,
@@ -99,14 +144,18 @@ pub(super) fn plan_block_jacobi(
         cells.len()
     });
     let max_term_count = (max_cell_count.max().unwrap_or(1) * get_level_count(mesh)) as f64;
-    let (units, error_budget) = (select_units(mesh, system), iteration_target.error / residual_gain);
+    let (units, error_budget) = (
+        Decomposition { has_shard_units, ..select_units(mesh, system) },
+        iteration_target.error / residual_gain,
+    );
     let target = error_budget * target_ratio;
     let selection = match overlap.map(|overlap| Decomposition { overlap, ..units }) {
         Some(given) => build_subdomains(mesh, system, given).map(|subdomains| (given, subdomains)),
+        None if has_shard_units => select_shard_overlap(mesh, model, system, units, target),
         None => select_overlap(mesh, system, units, target),
     };
     let (decomposition, subdomains) = selection.ok_or("the equations of a zone are too dense to factor")?;
-    let iteration = model.predict_iteration(system, &subdomains, target);
+    let iteration = model.predict_iteration(system, &subdomains, has_shard_units, target);
     let timeout_hops =
         (TIMEOUT_FACTOR * f64::from(iteration.exchange_count + 2) * iteration.exchange_hops) as u32;
     let plan = BlockJacobiPlan {
@@ -122,11 +171,12 @@ pub(super) fn plan_block_jacobi(
     let cost =
         Cost { seconds: iteration.cost.seconds + check.seconds, bytes: iteration.cost.bytes + check.bytes };
     let line = format!(
-        "{}{} exchanges between {} zones with overlap {}",
+        "{}{} exchanges between {} {} with overlap {}",
         if iteration.exchange_count == MAX_EXCHANGE_COUNT { "over " } else { "" },
         iteration.exchange_count,
         units.get_units(mesh).count(),
+        if has_shard_units { "shards" } else { "zones" },
         decomposition.overlap,
     );
-    Ok((plan, line, cost))
+    Ok(PlannedBlocks { plan, line, cost, round_seconds: iteration.round_seconds })
 }

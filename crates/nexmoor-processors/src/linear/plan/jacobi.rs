@@ -30,7 +30,7 @@ pub(super) fn plan_jacobi(
     target: IterationTarget,
     cancels_echo: bool,
 ) -> JacobiPlan {
-    let constants = system.get_rows().map(|row| system.get_constant(row) * system.get_row_scale(row));
+    let constants = system.get_rows().map(|row| system.get_initial_constant(row) * system.get_row_scale(row));
     let solution = solve_centrally(fronts, constants.collect());
     let elements = system.get_rows().zip(&solution).filter(|(row, _)| system.is_solution_row(*row));
     let floor = elements.clone().map(|(_, value)| 0.5 * value.abs()).fold(f64::INFINITY, f64::min);
@@ -44,8 +44,9 @@ pub(super) fn plan_jacobi(
         target,
     };
     if floor > RELATIVE_FLOOR * get_max_magnitude(elements.clone().map(|(_, value)| *value)) {
-        let errors = elements
-            .map(|(row, value)| plan.estimate_response(system, row) * system.get_constant(row) - value);
+        let errors = elements.map(|(row, value)| {
+            plan.estimate_response(system, row) * system.get_initial_constant(row) - value
+        });
         (plan.cold_bound, plan.expected_floor) =
             ((get_max_magnitude(errors) / floor).min(plan.cold_bound), floor);
     }

@@ -4,6 +4,7 @@
 
 mod block_jacobi;
 mod jacobi;
+mod method;
 
 use alloc::format;
 use alloc::string::{String, ToString};
@@ -17,8 +18,9 @@ use nexmoor_core::stage::{Preparation, SettingError, StageCost};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::block_jacobi::MAX_OVERLAP;
-use self::block_jacobi::plan_block_jacobi;
+use self::block_jacobi::{can_host_shards, plan_block_jacobi};
 use self::jacobi::{check_message_sizes, plan_jacobi};
+use self::method::{Candidates, Choice, RoundTimes, select_method};
 use super::accuracy::{IterationTarget, RELATIVE_FLOOR};
 use super::block_jacobi::BlockJacobiPlan;
 use super::direct::factors::{Factors, MatrixKind};
@@ -32,16 +34,8 @@ use super::singularity::RoundedMatrix;
 use super::system::System;
 use super::{Method, Options};
 
-/// The slowest rounds take about this many times the predicted time. See `journal/decisions/linear-auto.md`.
-const ROUND_MARGIN: f64 = 1.5;
-/// After an outage the deadline must hold too, and the earlier phases then take about this many times as long.
-const RECOVERY_FACTOR: f64 = 3.0;
-/// From this size on, some device fails during the iteration in too many rounds, so `auto` uses the direct method.
-const MAX_AUTO_DEVICE_COUNT: usize = 1_000;
-
-/// The failed checks after which a Jacobi method that the workflow has set turns to the direct one. Moving the rows of one
-/// faulty host takes up to three.
-const MAX_FAILURE_COUNT: u8 = 4;
+/// A system is local if its gain is at most this, which bounds the spectral radius by 0.5. A time step of a transient aquifer is.
+const MAX_LOCAL_GAIN: f64 = 2.0;
 
 /// How far a phase's upper bound on the solution typically exceeds its lower bound, for a dominant diagonal.
 const NORM_BOUND_RATIO: f64 = 4.0;
@@ -59,6 +53,8 @@ pub(super) struct Plan {
     pub max_failure_count: Option<u8>,
     /// Present if a round starts with Jacobi.
     pub jacobi: Option<JacobiPlan>,
+    /// Whether the units of `block_jacobi` are the shards.
+    pub has_shard_units: bool,
 }
 
 fn format_cost(cost: Cost) -> String {
@@ -151,6 +147,7 @@ pub(super) fn build_plan(
         block_jacobi: None,
         max_failure_count: None,
         jacobi: None,
+        has_shard_units: false,
     };
     let refuse_method =
         |cause: &str| SettingError::new(spec, "method", format!("{cause}; use direct or auto"));
@@ -179,51 +176,44 @@ pub(super) fn build_plan(
         jacobi.iteration_count,
         format_added_cost(prediction.cost, direct_cost)
     ));
-    let preceding_seconds = model.predict_preceding_phases(count_preceding_sweeps(mesh, spec));
-    let worst_seconds = ROUND_MARGIN
-        * (RECOVERY_FACTOR * preceding_seconds
-            + prediction.failure_seconds
-            + checked_cost.unwrap_or(direct_cost).seconds);
-    // A host that restarts in a binding iteration holds back the next round until that iteration has stalled.
-    let stall_seconds = prediction.failure_seconds + mesh.get_round_timeout().as_secs_f64();
-    if options.overlap.is_some() && options.method != Method::BlockJacobi {
-        report.push("warning: overlap has no effect unless method is block_jacobi".into());
+    if options.overlap.is_some() && !matches!(options.method, Method::Jacobi | Method::BlockJacobi) {
+        report.push("warning: overlap has no effect unless method is jacobi or block_jacobi".into());
     }
-    let mut block_jacobi_cost = None;
-    let choice = match options.method {
-        Method::Direct => "direct, as set",
-        Method::BlockJacobi => {
-            let (block_jacobi, line, cost) = plan_block_jacobi(mesh, &model, system, options.overlap, jacobi)
-                .map_err(|cause| refuse_method(&cause))?;
-            report.push(format!("block_jacobi: {line}; {}", format_added_cost(cost, direct_cost)));
-            block_jacobi_cost = Some(cost);
-            (plan.block_jacobi, plan.max_failure_count) = (Some(block_jacobi), Some(MAX_FAILURE_COUNT));
-            "block_jacobi, as set"
+    let times = RoundTimes {
+        preceding_seconds: model.predict_preceding_phases(count_preceding_sweeps(mesh, spec)),
+        direct_seconds: checked_cost.unwrap_or(direct_cost).seconds,
+        jacobi: &prediction,
+    };
+    let plan_blocks =
+        |has_shard_units| plan_block_jacobi(mesh, &model, system, (has_shard_units, options.overlap), jacobi);
+    let candidates = Candidates {
+        devices: check_message_sizes(mesh, system),
+        plan_shards: &|| plan_blocks(can_host_shards(mesh, system)),
+        plan_regions: &|| plan_blocks(false),
+        is_local: residual_gain <= MAX_LOCAL_GAIN,
+    };
+    let (choice, reason) =
+        select_method(mesh, options, &times, candidates).map_err(|cause| refuse_method(&cause))?;
+    let iteration_cost = match choice {
+        Choice::Direct => checked_cost,
+        Choice::Devices { max_failure_count } => {
+            (plan.jacobi, plan.max_failure_count) = (Some(jacobi), Some(max_failure_count));
+            Some(prediction.cost)
         }
-        Method::Jacobi => {
-            check_message_sizes(mesh, system).map_err(|cause| refuse_method(&cause))?;
-            (plan.jacobi, plan.max_failure_count) = (Some(jacobi), Some(MAX_FAILURE_COUNT));
-            "jacobi, as set"
+        Choice::Blocks { blocks, max_failure_count } => {
+            report.push(format!(
+                "block_jacobi: {}; {}",
+                blocks.line,
+                format_added_cost(blocks.cost, direct_cost)
+            ));
+            plan.has_shard_units = blocks.plan.decomposition.has_shard_units;
+            (plan.block_jacobi, plan.max_failure_count) = (Some(blocks.plan), Some(max_failure_count));
+            Some(blocks.cost)
         }
-        Method::Auto if mesh.get_node_count() >= MAX_AUTO_DEVICE_COUNT => {
-            "direct, as jacobi waits for every device, and this mesh has too many"
-        }
-        Method::Auto if worst_seconds > policy.period.saturating_sub(policy.input_window).as_secs_f64() => {
-            "direct, as jacobi leaves no time for a slow run or a failed check within the period"
-        }
-        Method::Auto
-            if stall_seconds + worst_seconds <= policy.deadline.as_secs_f64()
-                && check_message_sizes(mesh, system).is_ok() =>
-        {
-            (plan.jacobi, plan.max_failure_count) = (Some(jacobi), Some(1));
-            "jacobi, then direct after a failed check"
-        }
-        Method::Auto => "direct, as jacobi leaves no time for a slow run or a failed check",
     };
     report.push(format!(
-        "method: {choice}; the deadline is {:?}, and earlier phases take about {preceding_seconds:.1} s",
-        policy.deadline
+        "method: {reason}; the deadline is {:?}, and earlier phases take about {:.1} s",
+        policy.deadline, times.preceding_seconds
     ));
-    let iteration_cost = plan.jacobi.map(|_| prediction.cost).or(block_jacobi_cost).or(checked_cost);
     Ok((plan, build_preparation(report, direct_cost, iteration_cost)))
 }

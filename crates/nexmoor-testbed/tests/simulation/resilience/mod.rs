@@ -23,6 +23,7 @@ mod restarts;
 mod rounds;
 mod routes;
 mod search;
+mod shard_units;
 mod shards;
 mod sites;
 mod slow_radios;

@@ -39,14 +39,11 @@ fn a_mesh_that_cannot_settle_fails_and_its_schedule_is_minimized() {
 
 /// See `journal/bugs/solvers/iterations_on_slow_radio.md`.
 #[test]
-#[should_panic(expected = "the mesh does not recover")]
-fn known_issue_three_wiped_disks_during_jacobi_on_a_slow_radio_delay_the_heads() {
-    let failure_kind = check_seed(3_000_562, MeshSize::Small).err().map(|failure| failure.kind);
-    assert_ne!(failure_kind, Some(FailureKind::Recovery), "the mesh does not recover");
-    assert_eq!(failure_kind, None);
+fn the_mesh_recovers_from_three_wiped_disks_during_jacobi_on_a_slow_radio() {
+    assert_eq!(check_seed(3_000_562, MeshSize::Small).err().map(|failure| failure.kind), None);
 }
 
-/// Units of the binding iteration move to restarted hosts, whose confirming round waits for that iteration.
+/// Units of the binding iteration move to restarted hosts, which run them only once a round has confirmed their boots.
 #[test]
 fn the_binding_iteration_waits_for_no_unconfirmed_host() {
     for seed in [4_006_880, 4_019_826] {

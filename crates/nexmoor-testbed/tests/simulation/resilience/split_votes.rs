@@ -1,4 +1,4 @@
-//! An iteration has many valid phase results, and each root member signs only the first that it is asked for.
+//! An iteration has many valid phase results, and each council member signs only the first that it is asked for.
 
 use std::sync::{Arc, Mutex};
 
@@ -33,7 +33,7 @@ fn wait_for_aggregate(simulation: &mut Simulation) -> Aggregate {
     state.lock().unwrap().1.clone().unwrap()
 }
 
-/// The last proposer asks a blocking minority of the root to conclude on the aggregate after `edit`, before the leader's
+/// The last proposer asks a blocking minority of the council to conclude on the aggregate after `edit`, before the leader's
 /// request arrives. Returns whether the honest devices settle the binding round within the cycle.
 fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
     let options = GenerateOptions {
@@ -66,7 +66,7 @@ fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
     ];
     let neighbors = mesh.get_neighbors(corrupt_node).iter().map(|neighbor| neighbor.node);
     let minority =
-        neighbors.filter(|node| *node != proposers[0]).take(configuration.roots[0].get_spare_count() + 1);
+        neighbors.filter(|node| *node != proposers[0]).take(configuration.council.get_spare_count() + 1);
     injector.send_items(&mut simulation, minority.flat_map(|node| items.clone().map(|item| (node, item))));
     simulation.run_for(0.5);
     crate::schedules::clear_edits(&mut simulation);
@@ -76,8 +76,7 @@ fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
 
 /// Other details stand for a second commit of the corrupt device's own unit. See `journal/bugs/rounds/K-D8.md`.
 #[test]
-#[should_panic(expected = "the binding heads stay partial")]
-fn known_issue_a_corrupt_root_member_splits_the_votes_on_an_iteration() {
+fn a_corrupt_root_member_does_not_split_the_votes_on_an_iteration() {
     assert!(settles_despite_rival(|_| {}), "a rival with the leader's aggregate blocks the conclusion");
     assert!(
         settles_despite_rival(|aggregate| aggregate.details = Some(Digest::default())),

@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Context as _;
@@ -13,8 +13,9 @@ use nexmoor_testbed::check::{
     CheckOptions, OnTimeCounts, OnTimeShares, check_history, is_irrigation_workflow,
 };
 use nexmoor_testbed::history::{HistoryEvent, HistoryFormat};
+use nexmoor_testbed::monitor::IterateSample;
 use nexmoor_testbed::simulator::{
-    CycleSummary, MessageCounts, RoundAccount, Simulation, SimulationOptions, TimerExpiry,
+    CycleSummary, MessageCounts, RoundAccount, Simulation, SimulationOptions, TimerExpiry, TracedIterate,
 };
 use serde::Serialize;
 
@@ -57,6 +58,9 @@ pub(super) struct Arguments {
     /// With --trace-rounds: write every transmission, arrival and timer expiry to this file, as tab-separated values
     #[arg(long, value_name = "FILE", requires = "trace_rounds")]
     trace_file: Option<PathBuf>,
+    /// Write each update of an iteration to this file, as JSON Lines, with its count and residual
+    #[arg(long, value_name = "FILE")]
+    trace_iterations: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -64,6 +68,17 @@ struct TimerReport<'a> {
     time_s: f64,
     device: &'a str,
     timer: nexmoor_core::Timer,
+}
+
+#[derive(Serialize)]
+struct IterateReport<'a> {
+    time_s: f64,
+    device: &'a str,
+    stage: &'a str,
+    unit: u32,
+    count: u32,
+    residual: Option<f64>,
+    values: Vec<f64>,
 }
 
 #[derive(Serialize)]
@@ -106,6 +121,32 @@ fn print_timer_expiries(simulation: &mut Simulation, context: &Context) -> anyho
     Ok(())
 }
 
+fn write_iterates(simulation: &mut Simulation, file: &mut impl Write) -> std::io::Result<()> {
+    for TracedIterate { time_s, node, sample } in simulation.take_iterates() {
+        let (manifest, IterateSample { stage_index, unit, count, residual, values }) =
+            (simulation.get_mesh().get_manifest(), sample);
+        let (device, stage) =
+            (&manifest.devices[node.to_index()].name, &manifest.workflow.stages[stage_index].name);
+        serde_json::to_writer(
+            &mut *file,
+            &IterateReport { time_s, device, stage, unit, count, residual, values },
+        )?;
+        writeln!(file)?;
+    }
+    file.flush()
+}
+
+fn describe_write_error(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+/// Creates the file at `path`, if there is one.
+fn create_output(path: Option<&Path>) -> anyhow::Result<Option<(BufWriter<File>, &Path)>> {
+    let create =
+        |path| Ok((BufWriter::new(File::create(path).with_context(|| describe_write_error(path))?), path));
+    path.map(create).transpose()
+}
+
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let start = Instant::now();
     let mut scenario = arguments.input.read_scenario(&arguments.scenario)?;
@@ -121,6 +162,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         traces_timers: arguments.timers,
         traces_rounds: arguments.trace_rounds,
         lists_traced_events: arguments.trace_file.is_some(),
+        traces_iterations: arguments.trace_iterations.is_some(),
         has_waiting_clients: true,
         ..SimulationOptions::new(arguments.seed)
     };
@@ -129,19 +171,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     progress.tick();
     let mut simulation = Simulation::with_options(&scenario, options)?;
     let format = HistoryFormat::from_manifest(simulation.get_mesh().get_manifest());
-    let describe_history =
-        || format!("cannot write {}", arguments.history.clone().unwrap_or_default().display());
-    let mut history_file = arguments
-        .history
-        .as_ref()
-        .map(File::create)
-        .transpose()
-        .with_context(describe_history)?
-        .map(BufWriter::new);
-    let describe_trace =
-        || format!("cannot write {}", arguments.trace_file.clone().unwrap_or_default().display());
-    let mut trace_file =
-        arguments.trace_file.as_ref().map(File::create).transpose().with_context(describe_trace)?;
+    let mut trace_file = create_output(arguments.trace_file.as_deref())?;
+    let mut history_file = create_output(arguments.history.as_deref())?;
+    let mut iterates_file = create_output(arguments.trace_iterations.as_deref())?;
 
     let is_checkable = is_irrigation_workflow(&scenario.deployment.workflow);
     let (mut checked_events, mut on_time_counts) = (Vec::new(), Vec::new());
@@ -150,6 +182,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         while simulation.get_time_s() < end_s {
             simulation.run_until(end_s.min(simulation.get_time_s() + 1.0));
             progress.set_position(simulation.get_time_s() as u64);
+            if let Some((file, path)) = &mut iterates_file {
+                write_iterates(&mut simulation, file).with_context(|| describe_write_error(path))?;
+            }
             if arguments.timers {
                 progress.suspend(|| print_timer_expiries(&mut simulation, context))?;
             }
@@ -158,17 +193,19 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             simulation.run_to_end();
         }
         let events = simulation.take_history();
-        if let Some(file) = &mut history_file {
+        if let Some((file, path)) = &mut history_file {
             let result = events.iter().try_for_each(|event| format.write_event(file, event));
-            result.and_then(|()| file.flush()).with_context(describe_history)?;
+            result.and_then(|()| file.flush()).with_context(|| describe_write_error(path))?;
         }
         let summary = CycleSummary::compute(&scenario, simulation.get_mesh(), arguments.seed, cycle, &events);
         let account =
             arguments.trace_rounds.then(|| simulation.take_round_account(&scenario, cycle, &events));
-        if let Some((file, rows)) =
+        if let Some(((file, path), rows)) =
             trace_file.as_mut().zip(account.as_ref().and_then(|account| account.event_rows.as_ref()))
         {
-            file.write_all(rows.as_bytes()).with_context(describe_trace)?;
+            file.write_all(rows.as_bytes())
+                .and_then(|()| file.flush())
+                .with_context(|| describe_write_error(path))?;
         }
         on_time_counts.push(summary.on_time);
         let is_partial =

@@ -135,7 +135,7 @@ fn check_restart_after_site_failure(seed: u64, is_site_replaced: bool) {
     let (mesh, members) = (simulation.get_mesh().clone(), list_site_members(&simulation, 0));
     let device = mesh.get_nodes().find(|node| !mesh.get_first_configuration().has_member(*node)).unwrap();
     let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, device, stage_index);
-    let expected = get_answer(&simulation, SHARE);
+    let (expected, expected_heads) = (get_answer(&simulation, SHARE), get_answer(&simulation, GROUNDWATER));
     inject_fault(&mut simulation, FaultKind::Crash, &members, PERIOD_S);
     if is_site_replaced {
         simulation.update_agent(device, |agent, now| agent.request_fresh_round(now));
@@ -144,19 +144,18 @@ fn check_restart_after_site_failure(seed: u64, is_site_replaced: bool) {
     restart_nodes(&mut simulation, &[device]);
     let has_allocation = simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected);
     assert!(has_allocation, "the binding allocation is late with seed {seed}");
-    assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
+    assert_eq!(get_answer(&simulation, GROUNDWATER), expected_heads, "seed {seed}");
     let live_nodes = Vec::from_iter(mesh.get_nodes().filter(|node| !members.contains(node)));
     assert!(simulation.wait_until(SETTLE_S, |mesh| live_nodes.iter().all(|node| mesh.is_settled(*node))));
 }
 
 #[test]
-fn the_stages_before_an_iteration_outlive_the_death_of_its_whole_site() {
+fn an_iteration_outlives_the_death_of_its_whole_site() {
     check_restart_after_site_failure(1, true);
 }
 
 #[test]
-#[should_panic(expected = "the binding allocation is late")]
-fn known_issue_a_device_that_restarts_as_its_whole_site_dies_gets_its_allocation_late() {
+fn a_device_that_restarts_as_its_whole_site_dies_gets_its_binding_answers() {
     (1..=8).for_each(|seed| check_restart_after_site_failure(seed, false));
 }
 
@@ -165,12 +164,12 @@ fn check_recovery_after_site_wipe(seed: u64) {
     let mut simulation = finish_iteration(start_iteration(seed));
     let members = list_site_members(&simulation, 0);
     let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, members[0], stage_index);
-    let expected = get_answer(&simulation, SHARE);
+    let (expected, expected_heads) = (get_answer(&simulation, SHARE), get_answer(&simulation, GROUNDWATER));
     inject_fault(&mut simulation, FaultKind::WipeDisk, &members, 0.5);
     simulation.run_for(1.0);
     let has_allocation = simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected);
     assert!(has_allocation, "the binding allocation is late with seed {seed}");
-    assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
+    assert_eq!(get_answer(&simulation, GROUNDWATER), expected_heads, "seed {seed}");
     assert!(
         simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled),
         "the mesh settles late with seed {seed}"
@@ -178,8 +177,7 @@ fn check_recovery_after_site_wipe(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the binding allocation is late")]
-fn known_issue_the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site() {
+fn an_iteration_outlives_the_disks_of_its_whole_site() {
     (1..=16).for_each(check_recovery_after_site_wipe);
 }
 
@@ -262,10 +260,9 @@ fn the_binding_iteration_resumes_after_a_power_failure() {
     assert_binding_answers(&mut simulation, &nodes);
 }
 
-/// The boot of device 0 needs a new input snapshot, and hosts iterate only for the latest one.
+/// The boot of device 0 needs a new input snapshot, so the hosts iterate for two rounds.
 #[test]
-#[should_panic(expected = "the binding heads are in progress")]
-fn known_issue_a_new_input_during_a_power_failure_ends_the_binding_iteration() {
+fn the_binding_iteration_outlives_a_power_failure_with_a_new_input() {
     let mut simulation = start_iterating_mesh();
     let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
     simulation.submit_input(NodeId(0), &[0.25, 1.0, 0.0, 2.0]).unwrap();
@@ -278,8 +275,7 @@ fn known_issue_a_new_input_during_a_power_failure_ends_the_binding_iteration() {
 
 /// `direct` is the control, since any site can compute its values again.
 #[test]
-#[should_panic(expected = "the binding allocation is late with block_jacobi")]
-fn known_issue_the_allocation_returns_in_time_after_a_power_failure_without_the_collecting_site() {
+fn the_allocation_returns_in_time_after_a_power_failure_without_the_collecting_site() {
     for method in ["direct", "block_jacobi"] {
         let mut simulation = start_dense_mesh(method, 2);
         let members = list_site_members(&simulation, 0);
@@ -295,10 +291,8 @@ fn known_issue_the_allocation_returns_in_time_after_a_power_failure_without_the_
     }
 }
 
-/// The other devices hold a complete binding outcome without the iterated stages, so they fetch no other.
 #[test]
-#[should_panic(expected = "the binding heads were not fetched again")]
-fn known_issue_the_binding_heads_return_with_a_collecting_site_that_boots_late() {
+fn the_binding_heads_return_with_a_collecting_site_that_boots_late() {
     let mut simulation = start_dense_mesh("block_jacobi", 1);
     let members = list_site_members(&simulation, 0);
     let others = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !members.contains(node)));
@@ -312,7 +306,7 @@ fn known_issue_the_binding_heads_return_with_a_collecting_site_that_boots_late()
     assert!(simulation.wait_until(SETTLE_S, has_heads), "the binding heads were not fetched again");
 }
 
-/// Crashes three followers of the first root, which can then endorse a proposal but conclude no iteration. Returns the live devices.
+/// Crashes three followers of the first root, which can then endorse a proposal but has no quorum. Returns the live devices.
 fn crash_root_followers(simulation: &mut Simulation) -> Vec<NodeId> {
     let mesh = simulation.get_mesh().clone();
     let followers = &mesh.get_first_configuration().roots[0].members[5..];
@@ -321,7 +315,7 @@ fn crash_root_followers(simulation: &mut Simulation) -> Vec<NodeId> {
 }
 
 #[test]
-fn the_other_root_concludes_an_iteration_if_the_endorsing_one_lacks_its_quorum() {
+fn an_iteration_is_concluded_if_the_endorsing_root_lacks_its_quorum() {
     let options = GenerateOptions {
         topology: Some(Topology::Dense),
         cycle_count: 2,
@@ -337,10 +331,8 @@ fn the_other_root_concludes_an_iteration_if_the_endorsing_one_lacks_its_quorum()
     assert_binding_answers(&mut simulation, &live_nodes);
 }
 
-/// The decided input snapshot names that root, and no other committee may conclude its iteration.
 #[test]
-#[should_panic(expected = "the binding heads are in progress")]
-fn known_issue_a_root_that_loses_its_quorum_ends_the_binding_iteration() {
+fn the_binding_iteration_outlives_the_quorum_of_its_root() {
     let mut simulation = start_iterating_mesh();
     let proposer = simulation.find_leader(Role::Proposer);
     crash_root_followers(&mut simulation);
@@ -349,10 +341,8 @@ fn known_issue_a_root_that_loses_its_quorum_ends_the_binding_iteration() {
     assert!(has_binding_answers(&simulation, proposer), "the binding heads are in progress");
 }
 
-/// A new input snapshot waits until the binding iteration has stalled.
 #[test]
-#[should_panic(expected = "the latest heads are partial")]
-fn known_issue_a_root_that_loses_its_quorum_delays_the_latest_heads() {
+fn a_root_that_loses_its_quorum_does_not_hold_back_the_latest_heads() {
     let mut simulation = start_iterating_mesh();
     let client = crash_root_followers(&mut simulation)[0];
     simulation.submit_input(client, &[0.25, 1.0, 0.0, 2.0]).unwrap();

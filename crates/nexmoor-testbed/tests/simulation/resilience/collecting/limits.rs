@@ -115,8 +115,7 @@ fn a_late_input_keeps_no_restarted_host_from_its_binding_allocation() {
 }
 
 #[test]
-#[should_panic(expected = "the boot waited for the iteration")]
-fn known_issue_its_own_late_input_keeps_a_restarted_host_from_its_binding_allocation() {
+fn its_own_late_input_does_not_keep_a_restarted_host_from_its_binding_allocation() {
     assert_restarted_host_gets_allocation(NodeId(8), 0.6);
 }
 

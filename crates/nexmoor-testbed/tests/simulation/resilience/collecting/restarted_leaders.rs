@@ -351,10 +351,9 @@ fn root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms
     assert!(has_heads_after_root_fault(FaultKind::WipeDisk, 1.0, 0.1));
 }
 
-/// The members notice only at their first write, when the proposal has named their root.
+/// The members notice only at their first write, after their root has endorsed the proposal.
 #[test]
-#[should_panic(expected = "the binding heads are in progress")]
-fn known_issue_full_disks_in_a_root_end_the_binding_iteration() {
+fn the_binding_iteration_outlives_full_disks_in_its_root() {
     let has_heads = has_heads_after_root_fault(FaultKind::FailingWrites, WINDOW_S, PERIOD_S);
     assert!(has_heads, "the binding heads are in progress");
 }

@@ -1,0 +1,163 @@
+//! Jacobi with a unit for each shard, and the rounds that are decided while an iteration runs.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::{Answer, NodeId, Reason};
+use nexmoor_testbed::check::{CheckOptions, check_history};
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
+
+use super::{GROUNDWATER, SHARE, generate_with, get_answer, has_binding_answers};
+use crate::schedules::{SETTLE_S, drop_items, inject_fault};
+
+const WINDOW_S: f64 = 5.0;
+
+fn create_scenario(node_count: usize, unit: &str) -> Scenario {
+    let options = GenerateOptions {
+        topology: Some(Topology::Dense),
+        cycle_count: 1,
+        cycle_duration_s: 120.0,
+        input_window_s: WINDOW_S,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, node_count, 1)
+    };
+    let overrides = [("groundwater.method", "jacobi"), ("groundwater.unit", unit), ("shard_size", "25")];
+    let overlap = [("groundwater.overlap", "2")];
+    generate_with(options, &[&overrides[..], &overlap[..usize::from(unit == "shard")]].concat())
+}
+
+fn get_binding_answer(simulation: &Simulation, node: NodeId, stage_index: usize) -> Option<&Answer> {
+    simulation.get_agent(node)?.get_binding_answers().get(stage_index)
+}
+
+/// Returns a host of a shard's unit that is in no other committee.
+fn find_host(simulation: &Simulation) -> NodeId {
+    let configuration = simulation.get_mesh().get_first_configuration();
+    let mut hosts = configuration.collecting_sites.values().map(|site| site.members[0]);
+    let is_leader = |host: &NodeId| {
+        configuration.regions[0].contains(*host) || configuration.list_proposers()[0] == *host
+    };
+    hosts.find(|host| !is_leader(host)).unwrap()
+}
+
+/// Asserts that every device but `faulty` settles the binding round in time, and that no answer is wrong. Returns the method.
+#[track_caller]
+fn assert_settled(scenario: &Scenario, simulation: &mut Simulation, faulty: Option<NodeId>) -> String {
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| Some(*node) != faulty));
+    assert!(
+        simulation.wait_until(SETTLE_S, |mesh| nodes.iter().all(|node| has_binding_answers(mesh, *node)))
+    );
+    let method = get_binding_answer(simulation, nodes[0], GROUNDWATER).unwrap().method.unwrap().to_owned();
+    simulation.run_to_end();
+    let options = CheckOptions { is_safety_only: true, requires_inputs: false, ..CheckOptions::default() };
+    let report = check_history(scenario, simulation.get_history(), &options).unwrap();
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
+    method
+}
+
+/// Runs until the host of [`find_host`] has used a value of another shard.
+fn start_iteration(scenario: &Scenario) -> (Simulation, NodeId) {
+    let mut simulation = Simulation::new(scenario, 1).unwrap();
+    let host = find_host(&simulation);
+    simulation.run_until(WINDOW_S);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.get_statistics(host).checked_sample_count > 0));
+    (simulation, host)
+}
+
+#[test]
+fn the_collecting_leaders_iterate_and_the_trace_shows_their_residuals_fall() {
+    let scenario = create_scenario(100, "shard");
+    let options = SimulationOptions { traces_iterations: true, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+    simulation.run_until(WINDOW_S);
+    assert_eq!(assert_settled(&scenario, &mut simulation, None), "block_jacobi");
+    let (iterates, mesh) = (simulation.take_iterates(), simulation.get_mesh());
+    assert!(mesh.get_shards().len() >= 4);
+    for (shard, site) in &mesh.get_first_configuration().collecting_sites {
+        let own = Vec::from_iter(iterates.iter().filter(|iterate| iterate.sample.unit == shard.0));
+        assert!(
+            own.iter()
+                .zip(1..)
+                .all(|(iterate, count)| (iterate.node, iterate.sample.count) == (site.members[0], count))
+        );
+        let residuals = Vec::from_iter(own.iter().filter_map(|iterate| iterate.sample.residual));
+        assert!(
+            residuals.iter().any(|residual| *residual > 1e-2) && residuals[residuals.len() - 1] < 1e-4,
+            "{residuals:?}"
+        );
+    }
+}
+
+#[test]
+fn the_round_settles_if_a_host_dies_or_restarts() {
+    let scenario = create_scenario(100, "shard");
+    for (kind, duration_s) in [(FaultKind::Crash, Fault::NEVER_S), (FaultKind::WipeDisk, 0.1)] {
+        let (mut simulation, host) = start_iteration(&scenario);
+        inject_fault(&mut simulation, kind, &[host], duration_s);
+        assert_settled(&scenario, &mut simulation, Some(host));
+    }
+}
+
+#[test]
+fn a_host_that_alters_its_values_changes_no_answer() {
+    let mut scenario = create_scenario(100, "shard");
+    scenario.deployment.workflow.policy.weak_nodes = nexmoor_core::manifest::WeakNodePolicy::SettleIfVerified;
+    let host = find_host(&Simulation::new(&scenario, 1).unwrap());
+    let firmware = FaultKind::CorruptFirmware(FirmwareMode::OscillatingHost { relative_amplitude: 0.01 });
+    let scenario = scenario.add_fault(firmware, [host.0], 0.0, Fault::NEVER_S);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(WINDOW_S);
+    assert_settled(&scenario, &mut simulation, Some(host));
+}
+
+/// No iteration is concluded until a later round has been decided.
+#[test]
+fn an_iteration_holds_back_neither_the_allocation_nor_a_later_round() {
+    for (node_count, unit, method) in [(100, "shard", "block_jacobi"), (24, "device", "jacobi")] {
+        let scenario = create_scenario(node_count, unit);
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let [is_released, is_requested] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+        let shared = (is_released.clone(), is_requested.clone());
+        let iterated_phases = Mutex::new(BTreeSet::new());
+        drop_items(&mut simulation, move |item| match item {
+            Item::Commit(signed) => {
+                iterated_phases.lock().unwrap().insert(signed.content.phase);
+                false
+            }
+            Item::Request(signed) => {
+                let is_iterated = |phase| iterated_phases.lock().unwrap().contains(phase);
+                let is_conclusion =
+                    matches!(&signed.content.body, RequestBody::Conclude { phase, .. } if is_iterated(phase));
+                shared.1.fetch_or(is_conclusion, Ordering::Relaxed);
+                is_conclusion && !shared.0.load(Ordering::Relaxed)
+            }
+            _ => false,
+        });
+        let client = NodeId(3);
+        let has_allocation = |mesh: &Simulation| {
+            get_binding_answer(mesh, client, SHARE).is_some_and(|answer| answer.reason.is_none())
+        };
+        assert!(simulation.wait_until(WINDOW_S + 10.0, has_allocation), "unit {unit}");
+        let binding_round = get_answer(&simulation, client.0, SHARE).round;
+        simulation.submit_input(client, &[0.25, 1.0, 0.0, 2.0]).unwrap();
+        simulation.update_agent(client, |agent, now| agent.request_round(now));
+        let has_later_allocation = |mesh: &Simulation| {
+            let answer = get_answer(mesh, client.0, SHARE);
+            answer.round > binding_round && answer.reason.is_none()
+        };
+        assert!(simulation.wait_until(15.0, has_later_allocation), "unit {unit}");
+        assert_eq!(
+            get_binding_answer(&simulation, client, GROUNDWATER).unwrap().reason,
+            Some(Reason::InProgress)
+        );
+        assert!(simulation.wait_until(SETTLE_S, |_| is_requested.load(Ordering::Relaxed)), "unit {unit}");
+        is_released.store(true, Ordering::Relaxed);
+        assert_eq!(assert_settled(&scenario, &mut simulation, None), method);
+        assert!(simulation.is_mesh_settled(), "unit {unit}");
+    }
+}
