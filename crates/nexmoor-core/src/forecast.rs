@@ -205,8 +205,11 @@ impl Forecaster {
         let (position, lead) =
             (runtime.environment.get_cycle_position(), compute_early_lead(&runtime.environment));
         poll_offset(&mut runtime.environment, Timer::Forecast, position.window - lead).then_some(())?;
-        let region_end =
-            if needs_forecast(runtime) { position.window + lead / 3 } else { position.window - lead * 2 / 5 };
+        let region_end = if needs_forecast(runtime) {
+            position.window - lead / 10
+        } else {
+            position.window - lead * 2 / 5
+        };
         for (region, sites) in mesh.get_regions().iter().zip(&configuration.regions) {
             let has_sample = |shard: &ZoneId| {
                 let nodes = mesh.get_zone_nodes(*shard);

@@ -4,7 +4,7 @@
 //! to the next member only once all links of that leader have failed. With the probes, those links fail at the same time.
 
 use crate::environment::CyclePosition;
-use crate::manifest::Radio;
+use crate::manifest::{Medium, Radio};
 use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -12,6 +12,8 @@ use crate::timer::Timer;
 use crate::{Instant, Mesh, NodeId};
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Where frames collide, probes destroy some of the round's frames. See `journal/decisions/way-up.md`.
+const COLLIDING_INTERVAL_FACTOR: u32 = 3;
 /// The probe interval is at least the airtime of this many minimal frames.
 const PROBE_INTERVAL_FRAME_COUNT: u32 = 128;
 /// The neighbors of a leader that can each probe it in every interval.
@@ -21,7 +23,8 @@ const LEAD_INTERVAL_COUNT: u32 = 3;
 
 /// Returns the time between two checks of the watched links.
 fn compute_probe_interval(radio: &Radio) -> Duration {
-    (radio.get_airtime(1) * PROBE_INTERVAL_FRAME_COUNT).max(MIN_PROBE_INTERVAL)
+    let factor = if radio.medium == Medium::Ideal { 1 } else { COLLIDING_INTERVAL_FACTOR };
+    (radio.get_airtime(1) * PROBE_INTERVAL_FRAME_COUNT).max(MIN_PROBE_INTERVAL * factor)
 }
 
 /// Returns how long a link to `leader` may be idle before it is probed. It grows with the square of the leader's neighbors, as

@@ -94,8 +94,12 @@ impl RecordPool {
         is_new
     }
 
+    pub fn has_chunk(&self, id: ChunkId) -> bool {
+        self.chunks.iter().any(|listed| listed.id == id)
+    }
+
     fn list_chunk(&mut self, id: ChunkId, chunk: Chunk) -> ChunkId {
-        if self.chunks.iter().all(|listed| listed.id != id) {
+        if !self.has_chunk(id) {
             self.drop_unused_chunks();
             self.chunks.push(ListedChunk { id, chunk, origin: (self.round, self.sent_count) });
         }

@@ -24,7 +24,7 @@ use crate::{Instant, NodeId, ZoneId};
 
 /// After the window, a shorter shard batch reaches the followers only in the delta. Sending it would take about as long, and
 /// collide with the other shards' batches.
-const MIN_STREAMED_BYTES: usize = 300;
+const MIN_STREAMED_BYTES: usize = 600;
 
 pub(super) struct DraftSender {
     region: ZoneId,

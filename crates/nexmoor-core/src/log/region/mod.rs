@@ -209,6 +209,7 @@ impl RegionLeader {
         chunk: &Arc<AttestedChunk>,
         source: NodeId,
     ) {
+        let is_held = self.collector.intake.pool.has_chunk(chunk.get_id());
         let answered = self.run_collector(runtime, batches, |collector, context, actions| {
             collector.handle_shard_batch(context, chunk, source != chunk.batch.header.leader, actions);
             Vec::from_iter(
@@ -221,8 +222,10 @@ impl RegionLeader {
             )
         });
         self.end_polls(runtime, answered);
-        let item = self.build_shard_item(runtime, chunk, false);
-        self.sender.send_shard_batch(runtime, chunk, &item);
+        if !is_held {
+            let item = self.build_shard_item(runtime, chunk, false);
+            self.sender.send_shard_batch(runtime, chunk, &item);
+        }
     }
 
     fn build_shard_item(&self, runtime: &Runtime, chunk: &AttestedChunk, is_offer: bool) -> Item {
