@@ -33,6 +33,10 @@ pub(super) struct Liveness {
     pub probe_count: u32,
     /// Those of them since the latest frame from the peer.
     pub mute_probe_count: u32,
+    /// Whether [`LinkEvent::Stalled`](super::LinkEvent::Stalled) has been reported since that frame.
+    pub is_stalled: bool,
+    /// Whether another neighbor of the peer has got no answer either.
+    pub is_suspected: bool,
     /// Whether data waits until a probe is answered.
     pub is_data_suspended: bool,
     pub is_unresponsive: bool,

@@ -92,6 +92,8 @@ pub type SlotKey = u64;
 pub enum LinkEvent {
     /// A new session. The peer is responsive and may have restarted, so the caller resends its state.
     Connected(usize),
+    /// The peer has sent no frame during two probes, which MAC retries make rare. [`Links::is_stalled`] holds until its next frame.
+    Stalled(usize),
     /// Pending data or the handshake is unacknowledged for longer than stalls and loss explain.
     Unresponsive(usize),
     /// Two-way contact returned in the same session.
@@ -199,6 +201,18 @@ impl Links {
     pub fn probe_peer(&mut self, now: Instant, peer: usize, idle_time: Duration) {
         if let Some(peer) = self.peers.get_mut(peer) {
             peer.request_probe(now, idle_time);
+        }
+    }
+
+    /// Returns whether `peer` has sent no frame since its latest [`LinkEvent::Stalled`].
+    pub fn is_stalled(&self, peer: usize) -> bool {
+        self.peers.get(peer).is_some_and(Peer::is_stalled)
+    }
+
+    /// Records that another neighbor of `peer` has got no answer from it, so that fewer probes precede the verdict.
+    pub fn record_suspicion(&mut self, peer: usize) {
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.record_suspicion();
         }
     }
 
