@@ -136,6 +136,21 @@ fn compute_round_trip_limit(environment: &Environment, index: usize) -> Duration
     environment.timing.get_round_trip_limit(Duration::from_micros(hop_us.into()))
 }
 
+/// Returns how long the replies to a challenge may take. In a mesh with collecting sites, the verdict on a relay that drops
+/// everything has to precede the window's batches. The first challenge of a session competes with those of a whole restart.
+fn compute_challenge_timeout(environment: &Environment, neighbor: &Neighbor) -> Duration {
+    let (timing, window) = (environment.timing, environment.mesh.get_policy().input_window);
+    let is_established = neighbor
+        .latest_connection
+        .zip(neighbor.challenge)
+        .is_some_and(|((time, _), (_, sent))| sent > time + timing.get_local_timeout());
+    let timeout = match environment.mesh.has_collecting_sites() && is_established {
+        true => (window / 4).clamp(timing.get_timeout(0), timing.get_local_timeout()),
+        false => timing.get_local_timeout(),
+    };
+    timeout + environment.get_queueing_allowance()
+}
+
 /// This device's neighbors, in the mesh's order.
 pub(crate) struct Neighbors(Vec<Neighbor>);
 
@@ -314,7 +329,8 @@ impl Neighbors {
         let (nonce, timeout) = (environment.generate_random(), environment.timing.get_local_timeout());
         (self.0[index].challenge, self.0[index].has_returned) = (Some((nonce, environment.now)), [false; 2]);
         self.0[index].next_challenge = Some(environment.now + timeout * RETEST_TIMEOUT_COUNT);
-        environment.poll_deadline(Timer::ChallengeTimeout, environment.now + timeout);
+        let deadline = environment.now + compute_challenge_timeout(environment, &self.0[index]);
+        environment.poll_deadline(Timer::ChallengeTimeout, deadline);
         nonce
     }
 
@@ -402,8 +418,7 @@ impl Neighbors {
 
     /// Expires challenges and violations, and returns the indexes of the neighbors that are due for a challenge.
     pub fn poll_challenges(&mut self, environment: &mut Environment) -> Vec<usize> {
-        let (mut due, timeout): (_, Duration) =
-            (Vec::new(), environment.timing.get_local_timeout() + environment.get_queueing_allowance());
+        let mut due = Vec::new();
         for (index, neighbor) in self.0.iter_mut().enumerate() {
             let refill_end = neighbor.has_earlier_items.then_some(neighbor.inbound_budget.refill_end);
             let has_ended = |end: &mut Instant| {
@@ -416,6 +431,7 @@ impl Neighbors {
             neighbor.violation_end.take_if(|end| environment.poll_deadline(Timer::ViolationPenalty, *end));
             neighbor.unstable_end.take_if(|end| environment.poll_deadline(Timer::InstabilityPenalty, *end));
             if !neighbor.is_unresponsive {
+                let timeout = compute_challenge_timeout(environment, neighbor);
                 neighbor.is_silent |= neighbor.challenge.is_some_and(|(_, sent)| {
                     environment.poll_deadline(Timer::ChallengeTimeout, sent + timeout)
                 });

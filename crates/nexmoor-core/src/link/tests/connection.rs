@@ -3,7 +3,7 @@
 use std::vec::Vec;
 
 use super::network::{DELAY, HEADLINE_RADIO, Network, RADIOS, STALL_DURATION};
-use crate::link::LinkEvent::{Connected, Responsive, Unresponsive};
+use crate::link::LinkEvent::{Connected, Responsive, Stalled, Unresponsive};
 use crate::link::Priority::{Critical, Normal};
 use crate::time::Duration;
 
@@ -176,4 +176,25 @@ fn learns_a_delay_that_differs_from_the_expected_one() {
         }
         assert_eq!(network.capture.unwrap().iter().filter(|(sender, _)| *sender == 0).count(), 20);
     }
+}
+
+#[test]
+fn under_mac_retries_a_mute_peer_stalls_first_and_fails_sooner_if_it_is_suspected() {
+    let radio = crate::manifest::Radio { mac_retry_count: 7, ..HEADLINE_RADIO };
+    let verdict_times = [false, true].map(|is_suspected| {
+        let mut network = Network::connect_nodes(radio, 0, &[(0, 1, 0.0)]);
+        (0..2).for_each(|node| network.nodes[node].losses[0] = 1.0);
+        network.send_message(0, 0, 0, Critical, &[1; 400]);
+        if is_suspected {
+            network.nodes[0].links.record_suspicion(0);
+        }
+        network.run_until(|network| network.count_events(0, &Stalled(0)) == 1);
+        assert!(network.nodes[0].links.is_stalled(0) && network.nodes[0].links.is_responsive(0));
+        let elapsed = network.run_until(|network| network.count_events(0, &Unresponsive(0)) == 1);
+        (0..2).for_each(|node| network.nodes[node].losses[0] = 0.0);
+        network.run_until_idle();
+        assert!(!network.nodes[0].links.is_stalled(0));
+        elapsed
+    });
+    assert!(verdict_times[1] < verdict_times[0], "{verdict_times:?}");
 }

@@ -231,18 +231,22 @@ impl FullPoll {
     }
 
     /// Returns when the late `shard` is carried. Once half of the shards have answered, the others get as long again, and at
-    /// least the time that a silent device costs them. One whose batches still arrive gets more, since a second round takes longer.
+    /// least the time that a silent device costs them. One whose batches still arrive gets more, since a second round takes longer,
+    /// but not past the cutoff if the others have met that.
     fn compute_shard_deadline(&self, context: &Context<'_>, shard: ZoneId) -> Instant {
         let (limit, grace) = (
             self.end + context.environment.timing.get_round_timeout() / 2,
             get_shard_grace(context.environment, context.transit_time),
         );
         let Some(time) = self.median_time else { return limit };
+        let (timing, deadline) = (context.environment.timing, context.get_mesh().get_policy().deadline);
+        let cutoff = self.end + timing.compute_cutoffs(deadline, Duration::ZERO).shards;
+        let quiet_end =
+            self.batch_times.get(&shard).map_or(time, |arrival| (*arrival).max(self.end) + grace * 2);
         let quiet_end = match awaits_late_sources(context.get_mesh(), context.latest) {
             true => limit,
-            false => {
-                self.batch_times.get(&shard).map_or(time, |arrival| (*arrival).max(self.end) + grace * 2)
-            }
+            false if time < cutoff => quiet_end.min(cutoff),
+            false => quiet_end,
         };
         (time + (time - self.end).max(grace)).max(quiet_end.min(limit))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::wire::Message;
+use nexmoor_core::wire::{Item, Message};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::search::CycleCost;
 use nexmoor_testbed::simulator::{Role, Simulation, SimulationOptions};
@@ -142,5 +142,30 @@ fn a_slow_link_that_works_as_planned_is_not_reported_as_poor() {
             masks.try_iter().all(|poor_mask| poor_mask == 0),
             "delay_ms {delay_ms}: the link is reported"
         );
+    }
+}
+
+/// The record of device 20 is routed over one of its two links, so each is cut in turn.
+#[test]
+fn a_record_bypasses_a_cut_link_before_that_link_has_failed() {
+    let node = NodeId(20);
+    for neighbor in [NodeId(0), NodeId(1)] {
+        let mut scenario =
+            create_scenario(21, super::list_ring_links(20).into_iter().chain([(20, 0), (20, 1)]));
+        let radio = &mut scenario.deployment.radio;
+        (radio.medium, radio.mac_retry_count, radio.frame_overhead_bytes) = (Medium::Hopping, 7, 100);
+        let mut simulation = start_settled_mesh(&scenario);
+        let (sender, relayed) = std::sync::mpsc::channel();
+        crate::schedules::observe_messages(&mut simulation, (0..20).map(NodeId), move |message| {
+            if matches!(message, Message::Routed(envelope) if matches!(&envelope.item, Item::Record { record, .. } if record.content.node == node))
+            {
+                _ = sender.send(());
+            }
+        });
+        let cut = FaultKind::Partition { sides: vec![vec![node], vec![neighbor]], one_way: false };
+        crate::schedules::inject_fault(&mut simulation, cut, &[], 100.0);
+        simulation.submit_input(node, &[2.0]).unwrap();
+        assert!(simulation.wait_until(20.0, |_| relayed.try_recv().is_ok()));
+        assert!(simulation.get_status(node).unwrap().neighbors.iter().all(|neighbor| neighbor.is_responsive));
     }
 }
