@@ -22,6 +22,7 @@ The [manual](../README.md#documentation) describes the present.
 | What does the center do between the summaries and the decision? | [center](decisions/center.md), [proposer-state-machines](decisions/proposer-state-machines.md) |
 | How are certificates signed? | [aggregated-certificates](decisions/aggregated-certificates.md) |
 | How soon is a dead leader or relay found? | [failure-detector](decisions/failure-detector.md) |
+| How does a cycle keep its deadline while devices fail? | [deadline-under-faults](decisions/deadline-under-faults.md) |
 | What keeps traffic from feeding on itself? | [overload](decisions/overload.md) |
 | How does a long message cross many hops? | [pipelined-items](decisions/pipelined-items.md) |
 | How does the mesh recover from an outage? | [recovery](decisions/recovery.md) |
