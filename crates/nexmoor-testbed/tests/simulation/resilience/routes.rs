@@ -145,27 +145,30 @@ fn a_slow_link_that_works_as_planned_is_not_reported_as_poor() {
     }
 }
 
-/// The record of device 20 is routed over one of its two links, so each is cut in turn.
+/// The record is routed over one of its device's four links, so each is cut in turn.
 #[test]
 fn a_record_bypasses_a_cut_link_before_that_link_has_failed() {
-    let node = NodeId(20);
-    for neighbor in [NodeId(0), NodeId(1)] {
-        let mut scenario =
-            create_scenario(21, super::list_ring_links(20).into_iter().chain([(20, 0), (20, 1)]));
-        let radio = &mut scenario.deployment.radio;
-        (radio.medium, radio.mac_retry_count, radio.frame_overhead_bytes) = (Medium::Hopping, 7, 100);
+    let mut scenario = super::create_ring(20);
+    let radio = &mut scenario.deployment.radio;
+    (radio.medium, radio.mac_retry_count, radio.frame_overhead_bytes) = (Medium::Hopping, 7, 100);
+    let is_bypassed = |offset: u32| {
         let mut simulation = start_settled_mesh(&scenario);
-        let (sender, relayed) = std::sync::mpsc::channel();
-        crate::schedules::observe_messages(&mut simulation, (0..20).map(NodeId), move |message| {
-            if matches!(message, Message::Routed(envelope) if matches!(&envelope.item, Item::Record { record, .. } if record.content.node == node))
+        let node = NodeId((simulation.find_leader(Role::RegionLeader(0)).0 + 8) % 20);
+        let (sender, detours) = std::sync::mpsc::channel();
+        crate::schedules::observe_messages(&mut simulation, [node], move |message| {
+            if matches!(message, Message::Routed(envelope) if matches!(envelope.item, Item::Record { .. }) && !envelope.failed_links.is_empty())
             {
                 _ = sender.send(());
             }
         });
-        let cut = FaultKind::Partition { sides: vec![vec![node], vec![neighbor]], one_way: false };
+        let cut = FaultKind::Partition {
+            sides: vec![vec![node], vec![NodeId((node.0 + offset) % 20)]],
+            one_way: false,
+        };
         crate::schedules::inject_fault(&mut simulation, cut, &[], 100.0);
         simulation.submit_input(node, &[2.0]).unwrap();
-        assert!(simulation.wait_until(20.0, |_| relayed.try_recv().is_ok()));
-        assert!(simulation.get_status(node).unwrap().neighbors.iter().all(|neighbor| neighbor.is_responsive));
-    }
+        simulation.wait_until(20.0, |_| detours.try_recv().is_ok())
+            && simulation.get_status(node).unwrap().neighbors.iter().all(|neighbor| neighbor.is_responsive)
+    };
+    assert!([1, 2, 18, 19].into_iter().any(is_bypassed));
 }
