@@ -113,7 +113,7 @@ fn find_input_problems(
             let explanation = explain_reason(Reason::InputConflict);
             add_problem("input_conflict", explanation.cause.into(), explanation.remedy);
         }
-        _ if faults.is_dropped => add_problem(
+        _ if faults.is_dropped && !status.is_repeater => add_problem(
             "input_dropped",
             "The stored input does not count, since it lacks a field of the running manifest or exceeds its limits.".into(),
             "Submit a valid input, or plan the former limits again.",
@@ -139,7 +139,7 @@ fn find_input_problems(
             ),
             "Check the sensor and its program, or withdraw the input with `nexmoor submit --delete`.",
         ),
-        None if !workflow.inputs.is_empty() && !status.is_catching_up => {
+        None if !workflow.inputs.is_empty() && !status.is_repeater && !status.is_catching_up => {
             add_problem("no_input", "The device has no input, so it does not contribute.".into(), REMEDY);
         }
         _ => {}

@@ -15,6 +15,8 @@ pub enum InputError {
     OutOfRange { field: String, value: f64, minimum: f64, maximum: f64 },
     #[error("{field} is {value}; it must not exceed {other_field}, which is {other_value}")]
     ExceedsField { field: String, value: f64, other_field: String, other_value: f64 },
+    #[error("this device is a repeater, which takes no input; see the column repeater of nodes.csv")]
+    Repeater,
     #[error("the workflow has no parameter named {0}")]
     UnknownParameter(String),
     #[error("{0} is not signed by this mesh's operator key or daily key")]
@@ -46,6 +48,9 @@ pub(crate) fn check_range(field: &str, value: f64, minimum: f64, maximum: f64) -
 
 /// Checks `values`, in the order of the workflow's input fields, against the limits for `node`.
 pub fn validate_input(mesh: &Mesh, node: NodeId, values: &[f64]) -> Result<(), InputError> {
+    if mesh.get_manifest().devices[node.to_index()].is_repeater {
+        return Err(InputError::Repeater);
+    }
     let fields = &mesh.get_manifest().workflow.inputs;
     if values.len() != fields.len() {
         return Err(InputError::FieldCount { actual: values.len(), expected: fields.len() });

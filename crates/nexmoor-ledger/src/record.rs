@@ -59,6 +59,8 @@ pub enum InputState {
     Counted,
     /// The device has had no valid input, or deleted it.
     None,
+    /// The device is a repeater, which has no input.
+    Repeater,
     /// It is older than `max_input_age`.
     Expired,
     /// The device is excluded or suspended, or the manifest's limits refuse the input.
@@ -217,6 +219,7 @@ pub(crate) fn compute_rows(
             },
             reason,
             input_state: match &input {
+                _ if device.is_repeater => InputState::Repeater,
                 None => InputState::None,
                 Some(_) if is_counted => InputState::Counted,
                 Some((_, age_s)) if policy.max_input_age.is_some_and(|limit| *age_s > limit.as_secs()) => {

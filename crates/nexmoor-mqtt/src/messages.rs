@@ -30,6 +30,7 @@ fn list_problems(workflow: &Workflow, device: &DeviceRow) -> Vec<Value> {
     let is_stale = device.input_age_s.is_some_and(|age_s| is_input_stale(&workflow.policy, age_s as f64));
     let input_problem = match device.input_state {
         InputState::None => Some("no_input"),
+        InputState::Repeater => None,
         InputState::Expired => Some("expired_input"),
         InputState::Dropped => Some("dropped_input"),
         InputState::Counted => is_stale.then_some("stale_input"),

@@ -42,6 +42,8 @@ pub struct DeviceSpec {
     pub address: Option<String>,
     /// The values of the columns of nodes.csv that [`Deployment::maximum_columns`] names.
     pub columns: BTreeMap<String, f64>,
+    /// Whether the device has no input and no well, and only relays.
+    pub is_repeater: bool,
 }
 
 /// The planner's input.
@@ -200,7 +202,7 @@ impl Deployment {
 
     /// Returns a map from device names to ids.
     pub fn index_devices(&self) -> DeviceIndex {
-        DeviceIndex::new(self.devices.iter().map(|device| device.name.as_str()))
+        DeviceIndex::from_devices(&self.devices)
     }
 
     /// Refuses a disconnected mesh, and a link whose ends cannot exchange datagrams.

@@ -53,6 +53,13 @@ fn list_narrowings(previous: &Manifest, manifest: &Manifest) -> Vec<String> {
             }
         }
     }
+    for (device, earlier_node) in manifest.devices.iter().zip(earlier_nodes) {
+        if device.is_repeater
+            && earlier_node.is_some_and(|node| !previous.devices[node.to_index()].is_repeater)
+        {
+            narrowings.push(format!("device {} becomes a repeater", device.name));
+        }
+    }
     narrowings
 }
 
@@ -105,7 +112,8 @@ stage = [{ name = "mean", processor = "mean", field = "low" }]
 
     #[test]
     fn each_narrowing_needs_the_option() {
-        let cases: [(fn(&mut Manifest), _); 5] = [
+        let cases: [(fn(&mut Manifest), _); 6] = [
+            (|manifest| manifest.devices[1].is_repeater = true, "device 1 becomes a repeater"),
             (|manifest| manifest.workflow.inputs[1].name = "top".into(), "the field top is new"),
             (|manifest| manifest.workflow.inputs[0].minimum = 1.0, "minimum of low rises from 0.0 to 1.0"),
             (|manifest| manifest.workflow.inputs[1].maximum = 8.0, "falls from 9.0 to 8.0 at device 0."),

@@ -173,6 +173,7 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
         signing_key: keys.signing_key,
         link_key: keys.link_key,
         aggregation_key: None,
+        is_repeater: device.is_repeater,
         input_maximums: (deployment.maximum_columns.iter())
             .filter_map(|(field_index, column)| Some((*field_index, *device.columns.get(column)?)))
             .collect(),

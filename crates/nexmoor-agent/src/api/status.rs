@@ -87,6 +87,7 @@ pub(crate) fn report_status(driver: &Driver) -> StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
         release: env!("CARGO_PKG_VERSION").into(),
         upgrade: driver.releases.get_status().into(),
+        is_repeater: mesh.get_manifest().devices[driver.get_node().to_index()].is_repeater,
         manifest_version: mesh.get_manifest().version,
         log_id: driver.agent.get_log_id().map(|log_id| log_id.to_string()),
         update: driver.report_update(),

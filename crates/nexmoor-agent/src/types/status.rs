@@ -11,6 +11,9 @@ use super::{AnswerReport, AssignmentReport, DeviceName, UpdateReport, VersionRep
 pub struct StatusReport {
     /// The device.
     pub device: DeviceName,
+    /// Whether it is a repeater, which takes no input.
+    #[serde(default)]
+    pub is_repeater: bool,
     /// The version of the agent's software.
     pub release: String,
     /// The signed releases that the device holds.

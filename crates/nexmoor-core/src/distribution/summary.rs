@@ -43,7 +43,7 @@ impl ManifestSummary {
         Self([
             hash_part(&(manifest.operator_key, &manifest.delegation, device_keys)),
             hash_devices(devices, |device| {
-                (&device.name, &device.group, device.position, &device.input_maximums)
+                (&device.name, &device.group, device.position, &device.input_maximums, device.is_repeater)
             }),
             hash_devices(devices, |device| &device.address),
             hash_part(&(&manifest.links, &manifest.standby_links)),

@@ -37,6 +37,7 @@ fn create_ring_with_age_limit(device_count: u8, lineage: Lineage, max_input_age:
         link_key: [index; 32],
         aggregation_key: None,
         input_maximums: Vec::new(),
+        is_repeater: false,
     };
     let create_link =
         |index| Link { nodes: [NodeId(index), NodeId((index + 1) % node_count)], loss: 0.0, delay_ms: 1.0 };

@@ -105,7 +105,17 @@ impl From<RadioV1> for Radio {
 impl From<DeviceV1> for Device {
     fn from(device: DeviceV1) -> Self {
         let DeviceV1 { name, group, position, address, signing_key, link_key, input_maximums } = device;
-        Self { name, group, position, address, signing_key, link_key, aggregation_key: None, input_maximums }
+        Self {
+            name,
+            group,
+            position,
+            address,
+            signing_key,
+            link_key,
+            aggregation_key: None,
+            input_maximums,
+            is_repeater: false,
+        }
     }
 }
 

@@ -20,6 +20,8 @@ pub(super) struct FieldsV5 {
     /// The key of each device, or nothing if there is no issuer.
     aggregation_keys: Vec<Option<Box<IssuedKey>>>,
     standby_links: Vec<Link>,
+    /// The indexes of the repeaters.
+    repeaters: Vec<u32>,
 }
 
 impl FieldsV5 {
@@ -28,6 +30,11 @@ impl FieldsV5 {
         Self {
             shard_size: manifest.workflow.policy.shard_size,
             standby_links: manifest.standby_links.clone(),
+            repeaters: (0..)
+                .zip(&manifest.devices)
+                .filter(|(_, device)| device.is_repeater)
+                .map(|(index, _)| index)
+                .collect(),
             aggregation_keys: devices.map(|device| device.aggregation_key.clone()).collect(),
             aggregation_issuers: manifest.delegation.aggregation_issuers.clone(),
         }
@@ -36,6 +43,9 @@ impl FieldsV5 {
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
         manifest.workflow.policy.shard_size = self.shard_size;
         manifest.standby_links = self.standby_links;
+        for index in self.repeaters {
+            manifest.devices.get_mut(index as usize).into_iter().for_each(|device| device.is_repeater = true);
+        }
         manifest.delegation.aggregation_issuers = self.aggregation_issuers;
         for (device, key) in manifest.devices.iter_mut().zip(self.aggregation_keys) {
             device.aggregation_key = key;

@@ -109,6 +109,9 @@ pub struct Device {
     pub aggregation_key: Option<Box<IssuedKey>>,
     /// Pairs of an input field's index and a maximum that is lower than the workflow's for this device.
     pub input_maximums: Vec<(u16, f64)>,
+    /// Whether the device only relays and serves in committees. No input of it is valid.
+    #[serde(skip)]
+    pub is_repeater: bool,
 }
 
 /// The prefix of a signing key, which names a device across manifests. The planner draws the keys, so no device can

@@ -69,7 +69,7 @@ fn convert_device(row: &DeviceRow) -> DeviceObservation {
     };
     DeviceObservation {
         answers: (0..row.values.len()).map(convert_answer).collect(),
-        input: Some(input),
+        input: (row.input_state != InputState::Repeater).then_some(input),
         was_absent: row.state == DeviceState::Absent,
         ..DeviceObservation::default()
     }

@@ -31,6 +31,8 @@ const MAX_DATA_FILE_BYTES: u64 = 128 << 20;
 pub struct DeviceIndex {
     names: Vec<String>,
     nodes: HashMap<String, NodeId>,
+    /// The indexes of the repeaters, ascending.
+    repeaters: Vec<usize>,
 }
 
 impl DeviceIndex {
@@ -39,7 +41,30 @@ impl DeviceIndex {
         let names: Vec<String> = names.into_iter().map(String::from).collect();
         // An exact name comes later, so it overrides another device's normalized one.
         let normalized = names.iter().map(|name| normalize_label(name)).zip((0..).map(NodeId));
-        Self { nodes: normalized.chain(names.iter().cloned().zip((0..).map(NodeId))).collect(), names }
+        let nodes = normalized.chain(names.iter().cloned().zip((0..).map(NodeId))).collect();
+        Self { nodes, names, repeaters: Vec::new() }
+    }
+
+    pub(crate) fn from_devices(devices: &[crate::DeviceSpec]) -> Self {
+        let repeaters = (0..devices.len()).filter(|index| devices[*index].is_repeater).collect();
+        Self { repeaters, ..Self::new(devices.iter().map(|device| device.name.as_str())) }
+    }
+
+    pub(crate) fn is_repeater(&self, index: usize) -> bool {
+        self.repeaters.binary_search(&index).is_ok()
+    }
+
+    pub(crate) fn has_repeaters(&self) -> bool {
+        !self.repeaters.is_empty()
+    }
+
+    /// Returns the index of the devices that are no repeaters, as if nodes.csv listed only those.
+    pub(crate) fn remove_repeaters(&self) -> Self {
+        Self::new(
+            (0..self.names.len())
+                .filter(|index| !self.is_repeater(*index))
+                .map(|index| self.names[index].as_str()),
+        )
     }
 
     pub(crate) fn get_names(&self) -> &[String] {
@@ -52,7 +77,8 @@ impl DeviceIndex {
     }
 }
 
-/// Reads `column` of a CSV file that has one row for each device, and returns the values in device order.
+/// Reads `column` of a CSV file that has one row for each device, and returns the values in device order. A
+/// repeater without a row has the value 0.
 pub(crate) fn read_device_column(
     reader: &TableReader,
     path: &Path,
@@ -69,10 +95,9 @@ pub(crate) fn read_device_column(
             return Err(row.build_error(format!("device {name} is already listed on line {line}")));
         }
     }
-    let get_value = |(entry, name): (Option<(f64, usize)>, &String)| {
-        entry
-            .map(|entry| entry.0)
-            .ok_or_else(|| PlanError::from_file(path, format!("device {name} has no row")))
+    let get_value = |(index, entry): (usize, Option<(f64, usize)>)| {
+        (entry.map(|entry| entry.0).or(devices.is_repeater(index).then_some(0.0)))
+            .ok_or_else(|| PlanError::from_file(path, format!("device {} has no row", devices.names[index])))
     };
-    entries.into_iter().zip(&devices.names).map(get_value).collect()
+    entries.into_iter().enumerate().map(get_value).collect()
 }

@@ -10,6 +10,8 @@ pub(super) struct Blocks {
     entry_nodes: Vec<usize>,
     /// For each node, how many nodes the blocks between it and the main block add to that block.
     chain_sizes: Vec<usize>,
+    /// For each node, the sum of the nodes that each cut vertex between it and the main block separates with it.
+    chain_exposures: Vec<usize>,
 }
 
 /// A depth-first search tree. Each block has a head, its node nearest to the root, and the head has one child in it.
@@ -71,6 +73,7 @@ impl Blocks {
 
         let (mut separated_sums, mut separated_maximums) = (vec![0; node_count], vec![0; node_count]);
         let (mut entry_nodes, mut chain_sizes) = ((0..node_count).collect::<Vec<_>>(), vec![0; node_count]);
+        let mut chain_exposures = vec![0; node_count];
         for &node in &tree.preorder[1..] {
             let start = tree.block_starts[node];
             let head = tree.parents[start];
@@ -81,13 +84,28 @@ impl Blocks {
             if Some(start) != main_block {
                 entry_nodes[node] = entry_nodes[head];
                 chain_sizes[node] = chain_sizes[head] + tree.block_sizes[start];
+                chain_exposures[node] = chain_exposures[head] + tree.subtree_sizes[start];
             }
         }
         let count_disconnected =
             |(sum, maximum): (usize, usize)| node_count - 1 - maximum.max(node_count - 1 - sum);
         let disconnected_counts =
             separated_sums.into_iter().zip(separated_maximums).map(count_disconnected).collect();
-        Self { disconnected_counts, entry_nodes, chain_sizes }
+        Self { disconnected_counts, entry_nodes, chain_sizes, chain_exposures }
+    }
+
+    /// Returns the number of pairs of a cut vertex and a node that its failure disconnects.
+    pub(super) fn count_exposure(&self) -> usize {
+        self.disconnected_counts.iter().sum()
+    }
+
+    /// Returns about how much a new edge between `ends` lowers [`Self::count_exposure`].
+    pub(super) fn estimate_exposure_gain(&self, ends: [usize; 2]) -> usize {
+        if self.count_protected(ends) > 0 {
+            self.chain_exposures[ends[0]] + self.chain_exposures[ends[1]]
+        } else {
+            0
+        }
     }
 
     /// Returns how many nodes a new edge between `ends` adds to the main block.

@@ -19,6 +19,9 @@ pub use self::text::format_list;
 use crate::Plan;
 use crate::graph::Graph;
 
+/// The most links that [`Report::build`] suggests.
+pub const DEFAULT_SUGGESTION_COUNT: usize = 6;
+
 /// The analysis of a plan. `Name` is the caller's type for a device's name. `Display` gives a summary.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report<Name = String> {
@@ -48,9 +51,11 @@ pub struct Report<Name = String> {
     pub low_degree_devices: Vec<Name>,
     /// The devices whose failure disconnects the mesh, worst first.
     pub cut_vertices: Vec<CutVertex<Name>>,
+    /// The sum of their `disconnected_count`. If each device is down 1% of the time, a hundredth of this is cut off on average.
+    pub exposure: usize,
     /// The modelled time and airtime.
     pub prediction: Prediction<Name>,
-    /// New links between devices that are probably in range. Each is rated with those before it in place.
+    /// New links between devices that are probably in range, the best first. Each is rated with those before it in place.
     pub suggested_links: Vec<SuggestedLink<Name>>,
     /// What each stage's processor reported.
     pub stages: Vec<StageReport>,
@@ -76,8 +81,14 @@ pub struct SuggestedLink<Name> {
     pub distance_m: f32,
     /// The number of devices that no longer depend on a cut vertex.
     pub protected_count: usize,
+    /// Whether the ends are out of range, and need a repeater midway.
+    pub needs_repeater: bool,
+    /// The decrease of [`Report::exposure`].
+    pub avoided_exposure: usize,
     /// The modelled decrease of [`Prediction::sweep_s`].
     pub saved_s: f64,
+    /// The modelled decrease of [`Prediction::round_s`], if the committees stay where they are.
+    pub saved_round_s: f64,
 }
 
 /// One stage's part of the report.
@@ -111,6 +122,15 @@ impl StageReport {
 impl<Name> Report<Name> {
     /// Analyzes `plan`. `convert_name` wraps each device name; pass `String::from` for plain strings.
     pub fn build(plan: &Plan, convert_name: impl Fn(String) -> Name) -> Self {
+        Self::build_with_suggestions(plan, DEFAULT_SUGGESTION_COUNT, convert_name)
+    }
+
+    /// Like [`Self::build`], with up to `suggestion_count` suggested links.
+    pub fn build_with_suggestions(
+        plan: &Plan,
+        suggestion_count: usize,
+        convert_name: impl Fn(String) -> Name,
+    ) -> Self {
         let (mesh, manifest) = (&*plan.mesh, plan.mesh.get_manifest());
         let get_name = |node: usize| convert_name(manifest.devices[node].name.to_string());
         let graph = Graph::from_links(mesh.get_node_count(), &manifest.links, &manifest.radio);
@@ -179,8 +199,14 @@ impl<Name> Report<Name> {
                     disconnected_count: disconnected_counts[node],
                 })
                 .collect(),
+            exposure: disconnected_counts.iter().sum(),
+            suggested_links: suggestions::suggest_links(
+                mesh,
+                graph,
+                (prediction.round_s, suggestion_count),
+                get_name,
+            ),
             prediction,
-            suggested_links: suggestions::suggest_links(mesh, graph, get_name),
             stages,
             warnings,
         }

@@ -28,7 +28,7 @@ const DIRECT_SOLVE_SHARE: f64 = 0.6;
 
 /// Returns the time of a round's hop relative to its route cost, the transmissions for each delivered frame, and the
 /// share of the busiest device's backlog that delays the round.
-fn get_medium_factors(radio: &Radio) -> (f64, f64, f64) {
+pub(super) fn get_medium_factors(radio: &Radio) -> (f64, f64, f64) {
     match radio.medium {
         Medium::Ideal => (1.2, 2.5, 1.0),
         Medium::Hopping if radio.mac_retry_count > 0 => (2.35, 4.1, 0.33),

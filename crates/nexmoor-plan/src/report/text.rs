@@ -63,16 +63,26 @@ impl Display for CommitteeReport {
 
 impl<Name: Display> Display for SuggestedLink<Name> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Self { devices: [first, second], distance_m, protected_count, saved_s } = self;
-        write!(formatter, "{first} to {second} ({distance_m:.0} m): ")?;
-        let saving = (*saved_s >= 0.005 || *protected_count == 0)
-            .then(|| format!("saves about {saved_s:.2} s per sweep"));
+        let Self {
+            devices: [first, second],
+            distance_m,
+            protected_count,
+            avoided_exposure,
+            saved_round_s,
+            ..
+        } = self;
+        let repeater = if self.needs_repeater { ", with a repeater midway" } else { "" };
+        write!(formatter, "{first} to {second} ({distance_m:.0} m{repeater}): ")?;
+        let saving = (*saved_round_s >= 0.05 || *avoided_exposure == 0)
+            .then(|| format!("saves about {saved_round_s:.1} s per round"));
+        let exposure = (*avoided_exposure > 0).then(|| format!("lowers the exposure by {avoided_exposure}"));
         let protection = match protected_count {
             0 => None,
             1 => Some("gives 1 device a second path".into()),
             _ => Some(format!("gives {protected_count} devices a second path")),
         };
-        formatter.write_str(&protection.into_iter().chain(saving).collect::<Vec<_>>().join(" and "))
+        formatter
+            .write_str(&protection.into_iter().chain(exposure).chain(saving).collect::<Vec<_>>().join(", "))
     }
 }
 
@@ -131,9 +141,10 @@ impl<Name: Display> Display for Report<Name> {
                 .iter()
                 .map(|cut| format!("{} (disconnects {})", cut.device, cut.disconnected_count));
             writeln!(formatter, "  {}", format_list(entries))?;
+            writeln!(formatter, "  The exposure, which is the sum of those counts, is {}.", self.exposure)?;
         }
         if !self.suggested_links.is_empty() {
-            writeln!(formatter, "\nExtra links that would help most:")?;
+            writeln!(formatter, "\nExtra links that would help most, each with the earlier ones in place:")?;
             self.suggested_links.iter().try_for_each(|link| writeln!(formatter, "  {link}"))?;
         }
         self.warnings.iter().try_for_each(|warning| writeln!(formatter, "\nWarning: {warning}"))

@@ -11,6 +11,7 @@ mod layout;
 mod limits;
 mod links;
 mod matrix_market;
+mod repeaters;
 mod report;
 mod robustness;
 mod workflow;

@@ -37,6 +37,24 @@ fn the_suggested_link_closes_an_open_ring() {
 }
 
 #[test]
+fn a_gap_of_up_to_twice_the_range_gets_a_repeater_and_its_exposure_is_exact() {
+    let build_report = |edges: Vec<(u32, u32)>| {
+        let mut deployment = Deployment::from_edges(40, edges, Workflow::default());
+        for (index, device) in deployment.devices.iter_mut().enumerate() {
+            let angle = index as f32 * 0.154;
+            device.position = [1000.0 * angle.cos(), 1000.0 * angle.sin()];
+        }
+        Report::build(&plan_deployment(&deployment), String::from)
+    };
+    let report = build_report(build_chain(40));
+    let link = &report.suggested_links[0];
+    assert!(link.needs_repeater && link.devices == ["0", "39"], "{report}");
+    assert!(report.to_string().contains("0 to 39 (276 m, with a repeater midway): gives 38"), "{report}");
+    let improved = build_report([build_chain(40), vec![(0, 39)]].concat());
+    assert_eq!((link.avoided_exposure, report.exposure, improved.exposure), (380, 380, 0));
+}
+
+#[test]
 fn committees_are_listed_with_what_they_tolerate() {
     let build_report = |node_count, edges: Vec<(u32, u32)>| {
         let mut deployment = Deployment::from_edges(node_count, edges, Workflow::default());

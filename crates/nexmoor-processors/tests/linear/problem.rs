@@ -62,6 +62,7 @@ pub fn build_mesh(side: usize, region_size: u32, period: std::time::Duration) ->
         link_key: Default::default(),
         aggregation_key: None,
         input_maximums: Vec::new(),
+        is_repeater: false,
     };
     let build_link = |(a, b)| Link { nodes: [NodeId(a as u32), NodeId(b as u32)], loss: 0.2, delay_ms: 30.0 };
     let source = InputField { name: "source".into(), minimum: -1e9, maximum: 1e9, at_most_field: None };

@@ -59,6 +59,7 @@ impl Driver {
             link_key: [0; 32],
             aggregation_key: None,
             input_maximums: Vec::new(),
+            is_repeater: false,
         };
         let mut zones = Vec::new();
         add_zone(&mut zones, &(0..node_count as u32).map(NodeId).collect::<Vec<_>>());

@@ -55,6 +55,9 @@ fn format_neighbor(neighbor: &NeighborReport) -> String {
 }
 
 fn format_input(status: &StatusReport) -> String {
+    if status.is_repeater {
+        return "none, since this is a repeater".into();
+    }
     let values = format_list(status.input.iter().flatten().map(|(field, value)| format!("{field}={value}")));
     let Some(age_s) = status.input_age_s else { return values };
     let is_acknowledged =

@@ -9,5 +9,6 @@ mod ledger;
 mod ledger_output;
 mod monitoring;
 mod mqtt;
+mod repeaters;
 mod run;
 mod up;

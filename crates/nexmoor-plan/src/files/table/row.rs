@@ -53,6 +53,17 @@ impl<'a> Row<'a> {
         self.find_cell(column).ok_or_else(|| self.build_error(format!("{column} is empty")))
     }
 
+    /// Returns whether the cell says yes. An empty cell and a missing column say no.
+    pub(crate) fn get_flag(&self, column: &str) -> Result<bool, PlanError> {
+        let text = self.get_optional_text(column).unwrap_or("false");
+        match text.to_ascii_lowercase().as_str() {
+            "true" | "yes" | "1" | "1.0" => Ok(true),
+            "false" | "no" | "0" | "0.0" => Ok(false),
+            _ => Err(self
+                .build_error(format!("{column} is {}; it must be true, false or empty", quote_text(text)))),
+        }
+    }
+
     /// Returns the trimmed cell, or `None` if it is absent, empty, or a marker such as `n/a` in a numeric column.
     pub fn get_optional_text(&self, column: &str) -> Option<&'a str> {
         Some(self.find_cell(column)?.1)

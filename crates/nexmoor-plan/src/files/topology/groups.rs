@@ -20,6 +20,11 @@ pub(super) struct Group<'a> {
     pub(super) devices: Vec<usize>,
 }
 
+/// A repeater gets no water, so it needs no group.
+fn is_repeater(row: &Row) -> bool {
+    row.get_flag("repeater").unwrap_or(false)
+}
+
 /// Returns the normalized cell, which is empty for a device in no group.
 pub(super) fn read_group_name(row: &Row, column: &str) -> String {
     row.get_name(column).ok().map(normalize_label).filter(|name| name != NO_GROUP).unwrap_or_default()
@@ -65,7 +70,7 @@ pub(super) fn check_merged_cells(table: &Table, column: &str, groups: &[Group]) 
         return Ok(());
     };
     let mut rows = table.get_rows().skip(first.devices[0]);
-    rows.find(|row| row.get_optional_text(column).is_none()).map_or(Ok(()), |row| {
+    rows.find(|row| row.get_optional_text(column).is_none() && !is_repeater(row)).map_or(Ok(()), |row| {
         let cause = "is empty, and each name is in one row only, as after an export of merged cells";
         Err(row.build_error(format!("{column} {cause}; {EMPTY_CELL_REMEDY}")))
     })
@@ -78,7 +83,7 @@ pub(super) fn check_every_cell(
     column: &str,
     has_row: impl Fn(&str) -> bool,
 ) -> Result<(), PlanError> {
-    for row in table.get_rows() {
+    for row in table.get_rows().filter(|row| !is_repeater(row)) {
         let cell = normalize_label(row.get_optional_text(column).unwrap_or_default());
         let is_error = cell.starts_with('#') && (cell.ends_with(['!', '?']) || cell.contains('/'));
         let is_marker = is_missing_value(&cell)

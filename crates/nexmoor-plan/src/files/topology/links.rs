@@ -5,7 +5,7 @@ use nexmoor_core::manifest::{Link, MAX_NEIGHBOR_COUNT};
 
 use super::pruning::prune_links;
 use crate::deployment::{DEFAULT_DELAY_MS, DEFAULT_LOSS, find_disconnected_device};
-use crate::files::{Column, DeviceIndex, Row, Table, quote_text};
+use crate::files::{Column, DeviceIndex, Row, Table};
 use crate::graph::DisjointSets;
 use crate::{PlanError, format_list};
 
@@ -33,17 +33,6 @@ struct Measurement<'a> {
     is_standby: bool,
 }
 
-fn read_standby_flag(row: Row<'_>) -> Result<bool, PlanError> {
-    let text = row.get_optional_text("standby").unwrap_or("false");
-    match text.to_ascii_lowercase().as_str() {
-        "true" | "yes" | "1" | "1.0" => Ok(true),
-        "false" | "no" | "0" | "0.0" => Ok(false),
-        _ => {
-            Err(row.build_error(format!("standby is {}; it must be true, false or empty", quote_text(text))))
-        }
-    }
-}
-
 fn describe_link(nodes: [NodeId; 2], devices: &DeviceIndex) -> String {
     let [first, second] = nodes.map(|node| &devices.names[node.to_index()]);
     format!("the link between {first} and {second}")
@@ -62,7 +51,7 @@ fn read_measurement<'a>(row: Row<'a>, devices: &DeviceIndex) -> Result<Measureme
         is_reversed: first > second,
         loss: row.get_bounded_number("loss", 0.0, 1.0)?.map(|loss| loss as f32),
         delay_ms: row.get_bounded_number("delay_ms", 0.0, MAX_DELAY_MS)?.map(|delay_ms| delay_ms as f32),
-        is_standby: read_standby_flag(row)?,
+        is_standby: row.get_flag("standby")?,
     })
 }
 
@@ -161,7 +150,7 @@ pub(super) fn read_links(
     }
 
     let (standby, planned): (Vec<Link>, Vec<Link>) =
-        all_links.iter().partition(|link| read_standby_flag(find_row(link)).unwrap_or(false));
+        all_links.iter().partition(|link| find_row(link).get_flag("standby").unwrap_or(false));
     if let Some((index, cause)) = find_disconnected_device(&devices.names, &planned)
         && let Some(row) = nodes_table.get_rows().nth(index)
     {

@@ -49,7 +49,7 @@ impl<'a> Topology<'a> {
 
         check_row_count(&nodes_table)?;
         let devices = nodes::read_devices(&mut nodes_table)?;
-        let device_index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
+        let device_index = DeviceIndex::from_devices(&devices);
         let [links, standby_links] = links::read_links(&links_table, &nodes_table, &device_index)?;
         Ok(Self { devices, device_index, links, standby_links, nodes_table })
     }

@@ -13,7 +13,8 @@ const MAX_GROUP_BYTES: usize = 256;
 
 pub(super) fn list_columns() -> impl Iterator<Item = Column> {
     let optional = [["farm", "address"].map(Column::new_name), ["x_m", "y_m"].map(Column::new_number)];
-    [Column::new_name("node_id")].into_iter().chain(optional.into_iter().flatten().map(Column::make_optional))
+    let optional = optional.into_iter().flatten().chain([Column::new_name("repeater")]);
+    [Column::new_name("node_id")].into_iter().chain(optional.map(Column::make_optional))
 }
 
 fn read_name<'a>(row: &Row<'a>) -> Result<&'a str, PlanError> {
@@ -53,8 +54,12 @@ pub(super) fn read_devices(table: &mut Table) -> Result<Vec<DeviceSpec>, PlanErr
             group: read_group_name(&row, "farm"),
             position,
             address: address.map(String::from),
+            is_repeater: row.get_flag("repeater")?,
             ..DeviceSpec::default()
         });
+    }
+    if devices.iter().all(|device| device.is_repeater) {
+        return Err(table.build_error("every device is a repeater, so none has an input".into()));
     }
     check_merged_cells(table, "farm", &list_groups(table, "farm")?)?;
     if table.has_column("farm") {

@@ -116,7 +116,9 @@ impl SystemReader<'_> {
     ) -> Result<Option<DerivedFile>, PlanError> {
         // The processor refuses a stage without a matrix.
         let Some(Setting::Matrix(matrix)) = spec.settings.get("matrix").cloned() else { return Ok(None) };
-        let (row_count, device_count) = (matrix.get_row_count(), self.devices.get_names().len());
+        // Without a wells file, the k-th of these has row k.
+        let pumps = self.devices.remove_repeaters();
+        let (row_count, device_count) = (matrix.get_row_count(), pumps.get_names().len());
         let path = match &files.wells {
             Some(WellsReference::File { wells_file }) => find_input_file(self.directory, wells_file)?,
             Some(WellsReference::Flag(false)) => self.directory.join(DEFAULT_WELLS_FILE),
@@ -127,15 +129,24 @@ impl SystemReader<'_> {
         let is_implicit = files.wells.is_none() && path.symlink_metadata().is_err();
         let wells = match (&files.wells, is_implicit, self.previous) {
             (Some(WellsReference::Flag(false)), ..) | (_, true, None) => None,
-            (_, true, Some(previous)) => match derive_wells(previous, spec, self.devices) {
+            (_, true, Some(previous)) => match derive_wells(previous, spec, &pumps) {
                 Err(_) if self.has_rows_in_node_order => None,
                 wells => wells.map_err(refuse)?,
             },
             (_, false, _) => Some(Wells::read_file(self.reader, &path, self.devices, row_count)?),
         };
-        if let Some(wells) = &wells {
-            let shares = wells.to_matrix(self.devices.get_names()).map_err(|name| {
+        // The processor would give row k to device k, which may be a repeater.
+        let ordered_wells = (self.devices.has_repeaters()
+            && row_count == device_count
+            && !spec.settings.contains_key("row_devices"))
+        .then(|| Wells::from_names(pumps.get_names().iter().map(String::as_str)));
+        if let Some(wells) = wells.as_ref().or(ordered_wells.as_ref()) {
+            let shares = wells.to_matrix(self.devices).map_err(|index| {
+                let name = &self.devices.get_names()[index];
                 refuse(match is_implicit {
+                    _ if self.devices.is_repeater(index) => {
+                        format!("device {name} is a repeater, and has a well; remove its line, or give it a share of 0")
+                    }
                     true => format!(
                         "device {name} is new, and others were retired or reordered, so its row is ambiguous; plan \
                          without it first, which writes this file, and then add its well"
@@ -155,8 +166,9 @@ impl SystemReader<'_> {
                 ranges.map(|limits| Setting::Vector(limits.into())),
             )?;
         } else if is_implicit && row_count != device_count && !spec.settings.contains_key("row_devices") {
+            let exception = if self.devices.has_repeaters() { " that are no repeaters" } else { "" };
             let message = format!(
-                "the matrix has {row_count} rows and nodes.csv has {device_count} devices; list each node_id and its \
+                "the matrix has {row_count} rows and nodes.csv has {device_count} devices{exception}; list each node_id and its \
                  row in {DEFAULT_WELLS_FILE}, or, after a retirement, plan with the previous plan as --out"
             );
             return Err(lines.build_error(&format!("stage.{}.matrix", spec.name), message));
@@ -165,7 +177,7 @@ impl SystemReader<'_> {
         let is_order_assumed = is_implicit
             && wells.is_none()
             && !self.has_rows_in_node_order
-            && !spec.settings.contains_key("row_devices")
+            && (ordered_wells.is_some() || !spec.settings.contains_key("row_devices"))
             && !self
                 .previous
                 .into_iter()
@@ -177,13 +189,24 @@ impl SystemReader<'_> {
                  node_id and its row in this file. {ROW_ORDER_REMEDY}"
             ))
         };
-        if is_order_assumed && are_couplings_unrelated_to_positions(&matrix, &self.positions) {
+        let positions =
+            self.positions.iter().enumerate().filter(|(index, _)| !self.devices.is_repeater(*index));
+        let positions = Vec::from_iter(positions.map(|(_, position)| *position));
+        if is_order_assumed && are_couplings_unrelated_to_positions(&matrix, &positions) {
             return Err(refuse_order("the matrix then couples distant devices rather than nearby ones"));
         }
         if let Some((name, column)) = &files.constant {
             let path = find_input_file(self.directory, name)?;
             let Constant { values, valid_ranges, transient, has_other_order, head_tolerance_m } =
-                read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count, periods)?;
+                read_constant(
+                    self.reader,
+                    &path,
+                    column,
+                    if wells.is_some() { self.devices } else { &pumps },
+                    wells.as_ref(),
+                    row_count,
+                    periods,
+                )?;
             if is_order_assumed && has_other_order {
                 return Err(refuse_order(&format!("{name} lists the devices in another order")));
             }
@@ -204,7 +227,8 @@ impl SystemReader<'_> {
             |key| periods.find_period_s(lines.data_files.get(&format!("stage.{}.{key}", spec.name))?);
         let period_s = ["matrix", "constant"].into_iter().find_map(find_period_s);
         add_file_setting(spec, lines, "period_s", period_s.map(Setting::Number))?;
-        let Some(wells) = wells.filter(|_| is_implicit) else { return Ok(None) };
+        // The next plan cannot tell these wells from those of a lost file.
+        let Some(wells) = wells.or(ordered_wells).filter(|_| is_implicit) else { return Ok(None) };
         let bytes = wells.format_file().map_err(|error| refuse(error.to_string()))?;
         Ok(Some(DerivedFile { path, bytes }))
     }

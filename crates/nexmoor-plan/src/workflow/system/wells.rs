@@ -123,12 +123,18 @@ impl Wells {
         Some(self.0.iter().find(|(_, shares)| shares.contains_key(&row))?.0)
     }
 
-    /// Returns the shares with one row for each of `names`, or the first name without a well.
-    pub(super) fn to_matrix<'a>(&self, names: &'a [String]) -> Result<SparseMatrix, &'a str> {
-        let mut entries = Vec::new();
-        for (device, name) in (0..).zip(names) {
-            let shares = self.0.get(name).ok_or(name.as_str())?;
-            entries.extend(shares.iter().map(|(row, well)| (device, *row, well.share)));
+    /// Returns the shares with one row for each device. The error is the index of a repeater that pumps, or of another
+    /// device without a well.
+    pub(super) fn to_matrix(&self, devices: &DeviceIndex) -> Result<SparseMatrix, usize> {
+        let (names, mut entries) = (devices.get_names(), Vec::new());
+        for (index, name) in names.iter().enumerate() {
+            let wells = self.0.get(name).into_iter().flatten();
+            let is_valid = match devices.is_repeater(index) {
+                true => wells.clone().all(|(_, well)| well.share == 0.0),
+                false => self.0.contains_key(name),
+            };
+            is_valid.then_some(()).ok_or(index)?;
+            entries.extend(wells.map(|(row, well)| (index as u32, *row, well.share)));
         }
         Ok(SparseMatrix::from_entries(names.len(), entries))
     }

@@ -52,6 +52,9 @@ pub(super) struct Arguments {
     /// Give devices without an address the loopback ports from PORT up, to run the mesh on one machine
     #[arg(long, value_name = "PORT")]
     base_port: Option<NonZeroU16>,
+    /// The most extra links and repeaters that the report suggests
+    #[arg(long, value_name = "COUNT", default_value_t = nexmoor_plan::DEFAULT_SUGGESTION_COUNT)]
+    suggest_links: usize,
     /// Print the report and write nothing
     #[arg(long)]
     dry_run: bool,
@@ -200,7 +203,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             .context("the plan is incomplete; fix the cause and run the command again")?;
     }
     let summary = Summary {
-        report: Report::build(&plan, DeviceName),
+        report: Report::build_with_suggestions(&plan, arguments.suggest_links, DeviceName),
         input_notes,
         derived_wells_file: derived_wells.map(|file| file.path.display().to_string()),
         changes,
