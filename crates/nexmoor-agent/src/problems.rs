@@ -100,7 +100,9 @@ fn find_input_problems(
             "Submit the current input again.",
         );
     }
-    if let Some(RefusalReport { count, last_error }) = &status.refused_inputs {
+    if let Some(RefusalReport { count, last_error }) =
+        status.refused_inputs.as_ref().filter(|_| !status.is_repeater)
+    {
         add_problem(
             "input_refused",
             format!("The latest input was refused ({count} in a row): {last_error}."),

@@ -71,6 +71,7 @@ impl Layout {
                 link_key,
                 aggregation_key,
                 input_maximums,
+                is_repeater: device.is_repeater,
             }
         });
         let members = (0..deployment.devices.len() as u32).map(NodeId).collect();

@@ -247,6 +247,7 @@ impl From<InputError> for ApiError {
         const INVALID: StatusCode = StatusCode::UNPROCESSABLE_ENTITY;
         let message = error.to_string();
         match &error {
+            InputError::Repeater => Self::new(StatusCode::CONFLICT, "repeater", error.to_string()),
             InputError::OutOfRange { field, value, minimum: 0.0, maximum: 1.0 }
                 if (1.0..=100.0).contains(value) =>
             {

@@ -16,6 +16,9 @@ const MAX_CAUSE_HOP_COUNT: usize = 3;
 /// The same for a link that is degraded or has just changed. Routes already avoid a link that had failed before.
 const MAX_ACTIVE_CAUSE_HOP_COUNT: usize = 10;
 
+/// Routes avoid busy devices by up to this many hops, so only a longer route is a detour.
+const MAX_EXTRA_HOP_COUNT: usize = 3;
+
 /// A link that was not good in the cycle.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct SuspectLink {
@@ -26,6 +29,8 @@ pub struct SuspectLink {
     pub is_new: bool,
     /// The time that items of the critical path have spent on routes across it.
     pub crossing_s: f64,
+    /// The time that they have spent on detours, where their shortest path crosses it.
+    pub detour_s: f64,
     /// Its distance from the devices of the longest delay, or `None` without a critical path.
     pub hop_count: Option<usize>,
 }
@@ -110,14 +115,51 @@ fn count_hops(mesh: &Mesh, devices: &[String]) -> Vec<Option<usize>> {
     hop_counts
 }
 
+/// An item whose route was much longer than the shortest path.
+struct Detour {
+    duration_s: f64,
+    shortest_hop_count: usize,
+    /// From its sender, and from its receiver.
+    hop_counts: [Vec<Option<usize>>; 2],
+}
+
+impl Detour {
+    fn from_delay(mesh: &Mesh, delay: &Delay<'_>) -> Option<Self> {
+        let last_index = delay.devices.len().checked_sub(1).filter(|index| *index > MAX_EXTRA_HOP_COUNT)?;
+        let hop_counts = [0, last_index].map(|index| count_hops(mesh, &delay.devices[index..=index]));
+        let shortest_hop_count = hop_counts[0][hop_counts[1].iter().position(|count| *count == Some(0))?]?;
+        (last_index > shortest_hop_count + MAX_EXTRA_HOP_COUNT).then_some(Self {
+            duration_s: delay.duration_s,
+            shortest_hop_count,
+            hop_counts,
+        })
+    }
+
+    fn avoids_link(&self, [first, second]: [NodeId; 2]) -> bool {
+        [[first, second], [second, first]].into_iter().any(|[near, far]| {
+            let hop_counts = self.hop_counts[0][near.to_index()].zip(self.hop_counts[1][far.to_index()]);
+            hop_counts.is_some_and(|(before, after)| before + 1 + after == self.shortest_hop_count)
+        })
+    }
+}
+
+/// Returns the sum in whole milliseconds.
+fn sum_durations(durations_s: impl Iterator<Item = f64>) -> f64 {
+    (durations_s.fold(0.0, |sum, duration_s| sum + duration_s) * 1e3).round() / 1e3
+}
+
 impl SuspectLink {
+    fn get_implicated_s(&self) -> f64 {
+        self.crossing_s + self.detour_s
+    }
+
     fn is_active(&self) -> bool {
         self.is_new || self.link.condition != LinkCondition::Failed
     }
 
     fn is_plausible_cause(&self) -> bool {
         let max_hop_count = if self.is_active() { MAX_ACTIVE_CAUSE_HOP_COUNT } else { MAX_CAUSE_HOP_COUNT };
-        self.crossing_s > 0.0
+        self.get_implicated_s() > 0.0
             || self.hop_count.map_or(self.is_active(), |hop_count| hop_count <= max_hop_count)
     }
 }
@@ -138,6 +180,9 @@ impl CycleExplanation {
             self.links.first().filter(|suspect| self.is_late && suspect.is_plausible_cause())
         {
             let evidence = match suspect.hop_count {
+                _ if suspect.detour_s > suspect.crossing_s => {
+                    format!("The round spent {:.1} s on detours around it", suspect.detour_s)
+                }
                 _ if suspect.crossing_s > 0.0 => {
                     format!("The round spent {:.1} s on routes across it", suspect.crossing_s)
                 }
@@ -185,12 +230,19 @@ impl Ledger {
         let delays = list_delays(&steps);
         let longest = delays.iter().max_by(|first, second| first.duration_s.total_cmp(&second.duration_s));
         let hop_counts = count_hops(&mesh, longest.map_or(&[], |delay| delay.devices));
+        let detours = Vec::from_iter(delays.iter().filter_map(|delay| Detour::from_delay(&mesh, delay)));
         let build_suspect = |link: LinkState| {
             let is_link = |ends: &[String]| ends.contains(&link.node_a) && ends.contains(&link.node_b);
             let crossings = delays.iter().filter(|delay| delay.devices.windows(2).any(is_link));
             SuspectLink {
                 is_new: !previous_faults.contains(&(link.nodes, link.condition)),
-                crossing_s: (crossings.fold(0.0, |sum, delay| sum + delay.duration_s) * 1e3).round() / 1e3,
+                crossing_s: sum_durations(crossings.map(|delay| delay.duration_s)),
+                detour_s: sum_durations(
+                    detours
+                        .iter()
+                        .filter(|detour| detour.avoids_link(link.nodes))
+                        .map(|detour| detour.duration_s),
+                ),
                 hop_count: link.nodes.iter().filter_map(|node| hop_counts[node.to_index()]).min(),
                 link,
             }
@@ -199,7 +251,10 @@ impl Ledger {
         let rank_link =
             |suspect: &SuspectLink| (!suspect.is_plausible_cause(), !suspect.is_active(), suspect.hop_count);
         links.sort_by(|first, second| {
-            second.crossing_s.total_cmp(&first.crossing_s).then(rank_link(first).cmp(&rank_link(second)))
+            second
+                .get_implicated_s()
+                .total_cmp(&first.get_implicated_s())
+                .then(rank_link(first).cmp(&rank_link(second)))
         });
         let settled_s =
             steps.last().filter(|step| step.kind == StepKind::Settled).and_then(|step| step.sent_s);
