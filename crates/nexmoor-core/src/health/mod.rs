@@ -22,11 +22,10 @@ use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::link::Links;
 use crate::manifest::Configuration;
-use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::timer::Timer;
 use crate::transport::Audience;
-use crate::wire::{Confirmation, ConfirmationStatus, Item, PartKey, Signable, Signed};
+use crate::wire::{Item, PartKey, Signed};
 use crate::{Instant, Mesh, NodeId};
 
 /// A device with a fault repeats its report after this many cycles, since its holder may have restarted.
@@ -67,7 +66,8 @@ pub(crate) struct Health {
     has_sample: bool,
     /// The latest report that was sent, and its cycle.
     latest: Option<(u64, Arc<Signed<HealthReport>>)>,
-    is_acknowledged: bool,
+    /// The device that it has gone to.
+    holder: Option<NodeId>,
     store: ReportStore,
     steps: StepLogs,
 }
@@ -80,7 +80,7 @@ impl Health {
             phase: Phase::AwaitingRound,
             has_sample: false,
             latest: None,
-            is_acknowledged: true,
+            holder: None,
             store: ReportStore::new(generation),
             steps: StepLogs::default(),
         }
@@ -126,20 +126,15 @@ impl Health {
     }
 
     /// Stores the report of a device of this region, if observers ask this device.
-    pub fn handle_report(&mut self, runtime: &mut Runtime, sender: NodeId, signed: &Signed<HealthReport>) {
+    pub fn handle_report(&mut self, runtime: &Runtime, signed: &Signed<HealthReport>) {
         let (configuration, environment) = (runtime.get_configuration(), &runtime.environment);
-        if !signed.content.is_well_formed(&environment.mesh) || !environment.verify_value(signed) {
-            return;
-        }
-        let is_holder =
-            list_holders(&environment.mesh, &configuration, signed.content.node).contains(&environment.node);
-        if is_holder {
+        if signed.content.is_well_formed(&environment.mesh)
+            && list_holders(&environment.mesh, &configuration, signed.content.node)
+                .contains(&environment.node)
+            && environment.verify_value(signed)
+        {
             self.store.insert_report(signed.clone());
         }
-        let status = if is_holder { ConfirmationStatus::Done } else { ConfirmationStatus::Unable };
-        let id = signed.content.get_digest(&environment.mesh);
-        let confirmation = environment.sign_value(Confirmation { node: environment.node, id, status });
-        runtime.send_reply(sender, &Item::ReportAcknowledgment(confirmation));
     }
 
     /// Samples the links if this device's turn has come, and signs a report if observers need one.
@@ -166,39 +161,30 @@ impl Health {
                 || (report.has_fault() && sent_cycle.abs_diff(cycle) >= RENEWAL_CYCLE_COUNT)
         });
         if is_due {
-            (self.latest, self.is_acknowledged) =
-                (Some((cycle, Arc::new(environment.sign_value(report)))), false);
+            (self.latest, self.holder) = (Some((cycle, Arc::new(environment.sign_value(report)))), None);
             environment.request_pass();
         }
     }
 
+    /// Sends the latest report, unless it has gone to a holder that is still reachable. An acknowledgment would double the
+    /// traffic, and the relay before a dead holder reports that failure.
     fn send_report(&mut self, runtime: &mut Runtime) {
-        let Some((_, signed)) = self.latest.as_ref().filter(|_| !self.is_acknowledged) else { return };
-        let configuration = runtime.get_configuration();
-        let Runtime { environment, transport, rpc, .. } = runtime;
-        let holders = list_holders(&environment.mesh, &configuration, environment.node);
-        if holders.contains(&environment.node) {
-            self.store.insert_report((**signed).clone());
-            self.is_acknowledged = true;
-        } else if !transport.list_reachable(environment, holders).is_empty() {
-            let response_time =
-                environment.timing.get_local_timeout() + environment.mesh.get_policy().period / 12;
-            let call =
-                rpc.publish_topic(Topic::HealthReport, signed.content.get_digest(&environment.mesh), || {
-                    OutboundRequest {
-                        policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
-                        ..OutboundRequest::new(
-                            Audience::Any,
-                            holders.to_vec(),
-                            Item::HealthReport(signed.clone()),
-                        )
-                    }
-                });
-            self.is_acknowledged = call.is_finished();
-        }
+        let is_sent =
+            self.holder.is_some_and(|holder| runtime.transport.is_reachable(&runtime.environment, holder));
+        let Some((_, signed)) = self.latest.as_ref().filter(|_| !is_sent) else { return };
+        let (configuration, Runtime { environment, transport, .. }) = (runtime.get_configuration(), runtime);
+        let holders = transport
+            .list_reachable(environment, list_holders(&environment.mesh, &configuration, environment.node));
+        self.holder = holders.iter().find(|holder| **holder == environment.node).or(holders.first()).copied();
+        transport.send_item(
+            environment,
+            Audience::Any,
+            self.holder.as_slice(),
+            &Item::HealthReport(signed.clone()),
+        );
     }
 
-    /// Follows the cycle, and repeats the latest report outside the binding round until a holder has it.
+    /// Follows the cycle, and sends the latest report outside the binding round.
     pub fn advance_reports(&mut self, runtime: &mut Runtime, is_binding_round_complete: bool) {
         let position = runtime.environment.get_cycle_position();
         if is_binding_round_complete {

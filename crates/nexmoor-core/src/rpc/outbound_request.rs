@@ -74,7 +74,6 @@ pub(crate) enum Topic {
     /// Of delivery reports, each by the index of the copy.
     OwnReports(usize),
     HeldReports(usize),
-    HealthReport,
 }
 
 /// The value of a topic.

@@ -14,8 +14,8 @@ const FILES: [(&str, &str); 4] = [
     ("recharge.csv", "node_id,recharge\na,1\nb,2\n"),
 ];
 
-/// Returns the wells as pairs of a device's index and a row, the rows' devices, and whether a wells file is derived.
-fn read_wells(changes: &[(&str, &str)]) -> Result<(Vec<[u32; 2]>, Vec<f64>, bool), PlanError> {
+/// Returns the wells as pairs of a device's index and a row, and whether a wells file is derived.
+fn read_wells(changes: &[(&str, &str)]) -> Result<(Vec<[u32; 2]>, bool), PlanError> {
     let directory = write_files(&[&FILES[..], changes].concat());
     let (deployment, derived_file) =
         Deployment::read_successor(directory.path(), &[], &TableReader::default(), None)?;
@@ -26,16 +26,19 @@ fn read_wells(changes: &[(&str, &str)]) -> Result<(Vec<[u32; 2]>, Vec<f64>, bool
         panic!("{settings:?}")
     };
     assert_eq!(settings["constant"], Setting::Vector([1.0, 2.0].into()));
+    assert_eq!(row_devices[..], [0.0, 2.0]);
     let wells = (0..3).flat_map(|device| wells.get_row_entries(device).map(move |(row, _)| [device, row]));
-    Ok((wells.collect(), row_devices.to_vec(), derived_file.is_some()))
+    Ok((wells.collect(), derived_file.is_some()))
 }
 
 #[test]
 fn a_repeater_needs_no_well_no_row_and_no_capped_group() {
-    assert_eq!(read_wells(&[]).unwrap(), (vec![[0, 0], [2, 1]], vec![0.0, 2.0], true));
-    let files =
-        [("wells.csv", "node_id,row\nb,2\na,1\n"), ("caps.csv", "group,cap_m3\nNorth,1\nSouth,none\n")];
-    assert_eq!(read_wells(&files).unwrap(), (vec![[0, 0], [2, 1]], vec![0.0, 2.0], false));
+    assert_eq!(read_wells(&[]).unwrap(), (vec![[0, 0], [2, 1]], true));
+    let files = [
+        ("wells.csv", "node_id,row\nb,2\na,1\n"),
+        ("caps.csv", "group_by,group,cap_m3\nfarm,North,1\nfarm,South,none\n"),
+    ];
+    assert_eq!(read_wells(&files).unwrap(), (vec![[0, 0], [2, 1]], false));
 }
 
 #[test]
