@@ -215,6 +215,8 @@ pub enum Timer {
     LeaderProbe,
     /// This device's link report is about to expire.
     LinkReportRenewal,
+    /// A report leaves for the collecting leader, or a step of a survey or of a move of committees is due.
+    LinkSurvey,
     /// Traffic that has crossed a link stops overriding the reports of its failure.
     CrossedLinkExpiry,
     /// A changed link report may be sent.

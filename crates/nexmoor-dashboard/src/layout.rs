@@ -84,6 +84,7 @@ impl Layout {
             devices: devices.collect(),
             links: deployment.links.clone(),
             standby_links: deployment.standby_links.clone(),
+            alternates: Default::default(),
             zones: vec![Zone { children: Vec::new(), members, site: vec![NodeId(0)] }],
             workflow: deployment.workflow.clone(),
         };

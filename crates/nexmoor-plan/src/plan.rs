@@ -16,7 +16,7 @@ use crate::deployment::check_device_count;
 use crate::keys::{
     DeviceKeyPairs, KeyRole, Keys, benefits_from_aggregation, get_public_key, issue_aggregation_keys,
 };
-use crate::layout::build_zones;
+use crate::layout::{build_zones, select_alternates};
 use crate::lineage::{build_lineage, check_committees};
 use crate::{Deployment, DeviceSpec, GroupNames, KeySource, PlanError};
 
@@ -104,7 +104,8 @@ pub fn build_plan(
         stage_notes.push(preparation.notes);
         stage_costs.push(preparation.cost);
     }
-    let mut manifest = mesh.into_manifest();
+    let alternates = select_alternates(&mesh);
+    let mut manifest = Manifest { alternates, ..mesh.into_manifest() };
     manifest.workflow.stages = specs;
     manifest.delegation.aggregation_issuers.clear();
     if deployment.aggregates_signatures.unwrap_or(benefits_from_aggregation(&manifest)) {
@@ -190,6 +191,7 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
         devices: deployment.devices.iter().zip(&keys.devices).map(build_device).collect(),
         links: deployment.links.clone(),
         standby_links: deployment.standby_links.clone(),
+        alternates: Default::default(),
         zones: vec![Zone { children: Vec::new(), members, site: vec![NodeId(0)] }],
         workflow,
     }

@@ -18,6 +18,7 @@ fn create_manifest() -> Manifest {
         devices: Vec::new(),
         links: Vec::new(),
         standby_links: Vec::new(),
+        alternates: Default::default(),
         zones: Vec::new(),
         workflow: Workflow { parameters: vec![quota], ..Workflow::default() },
     }

@@ -47,7 +47,7 @@ impl ManifestSummary {
             }),
             hash_devices(devices, |device| &device.address),
             hash_part(&(&manifest.links, &manifest.standby_links)),
-            hash_part(&(&manifest.zones, &manifest.lineage)),
+            hash_part(&(&manifest.zones, &manifest.alternates, &manifest.lineage)),
             hash_part(&manifest.radio),
             hash_part(inputs),
             hash_part(parameters),

@@ -82,6 +82,38 @@ impl LinkState {
         self.poor_links.contains(&link_index)
     }
 
+    /// Returns the failed and the poor links, ascending.
+    pub fn list_unusable_links(&self) -> impl Iterator<Item = u32> {
+        self.failed_links.union(&self.poor_links).copied()
+    }
+
+    /// Returns whether a link of this device has failed or is poor.
+    pub fn has_own_failure(&self) -> bool {
+        self.own_failed as u16 != 0 || self.own_failed >> LinkReport::POOR_LINK_SHIFT != 0
+    }
+
+    /// Returns the version of the signed report of this device, which is `node`, if that report is current.
+    pub fn find_own_version(&self, node: NodeId) -> Option<u64> {
+        let report = &self.reports.get(&node)?.signed.content;
+        (report.failed == self.own_failed).then_some(report.version)
+    }
+
+    /// Returns this device's current report.
+    pub fn sign_own_report(&mut self, environment: &mut Environment) -> Arc<Signed<LinkReport>> {
+        self.update_own_report(environment);
+        self.reports[&environment.node].signed.clone()
+    }
+
+    /// Stores a report that has arrived in an envelope, if it is valid and newer than the held one.
+    pub fn insert_report(&mut self, environment: &mut Environment, signed: &Arc<Signed<LinkReport>>) {
+        let LinkReport { node, version, .. } = signed.content;
+        if self.reports.get(&node).is_none_or(|held| held.signed.content.version < version)
+            && environment.verify_value(signed)
+        {
+            self.store_report(environment, signed.clone(), 0);
+        }
+    }
+
     pub fn has_poor_links(&self) -> bool {
         !self.poor_links.is_empty()
     }

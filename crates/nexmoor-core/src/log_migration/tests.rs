@@ -50,6 +50,7 @@ fn create_ring_with_age_limit(device_count: u8, lineage: Lineage, max_input_age:
         devices: (0..device_count).map(create_device).collect(),
         links: (0..node_count).map(create_link).collect(),
         standby_links: Vec::new(),
+        alternates: Default::default(),
         zones: vec![Zone {
             children: Vec::new(),
             members: (0..node_count).map(NodeId).collect(),

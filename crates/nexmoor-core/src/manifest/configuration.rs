@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::Relocation;
 use crate::{Mesh, NodeId, ZoneId};
 
 /// A group of devices that signs together.
@@ -25,6 +26,11 @@ impl Committee {
     /// Returns whether `node` is a member.
     pub fn contains(&self, node: NodeId) -> bool {
         self.members.contains(&node)
+    }
+
+    pub(super) fn is_well_formed(&self, mesh: &Mesh) -> bool {
+        (1..=self.members.len()).contains(&self.quorum.into())
+            && self.members.iter().all(|member| mesh.has_node(*member))
     }
 
     /// Returns how many members may be corrupt or on a rolled-back disk while any two quorums share another.
@@ -103,6 +109,8 @@ pub struct Configuration {
     pub regions: Vec<Sites>,
     /// The collecting site of each shard that is not a whole region.
     pub collecting_sites: BTreeMap<ZoneId, Committee>,
+    /// The latest move to other committees of the manifest.
+    pub relocation: Option<Relocation>,
 }
 
 static NO_SITES: Sites = Sites(Vec::new());
@@ -148,14 +156,11 @@ impl Configuration {
 
     /// Returns whether every region and shard has a site, no committee is empty, and every member is in `mesh`.
     pub fn is_well_formed(&self, mesh: &Mesh) -> bool {
-        let is_valid = |committee: &Committee| {
-            (1..=committee.members.len()).contains(&committee.quorum.into())
-                && committee.members.iter().all(|member| mesh.has_node(*member))
-        };
         self.regions.len() == mesh.get_regions().len()
             && !self.roots.is_empty()
             && self.regions.iter().all(|sites| !sites.0.is_empty())
             && self.collecting_sites.keys().eq(mesh.get_first_configuration().collecting_sites.keys())
-            && self.list_committees().all(is_valid)
+            && self.list_committees().all(|committee| committee.is_well_formed(mesh))
+            && self.get_placement().build_configuration(mesh).is_some()
     }
 }

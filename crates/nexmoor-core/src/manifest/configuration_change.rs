@@ -43,6 +43,7 @@ impl ConfigurationChange {
             roots: omit_planned(&next.roots, &planned.roots),
             regions: regions.map(|(sites, planned)| Sites(omit_planned(&sites.0, &planned.0))).collect(),
             collecting_sites,
+            relocation: next.relocation.clone(),
         })
     }
 
@@ -63,6 +64,7 @@ impl ConfigurationChange {
             roots: restore_planned(&self.0.roots, &planned.roots),
             regions: self.0.regions.iter().enumerate().map(restore_sites).collect(),
             collecting_sites,
+            relocation: self.0.relocation.clone(),
         }
     }
 
@@ -72,15 +74,16 @@ impl ConfigurationChange {
     }
 }
 
-/// Takes the position of the council, which then follows the regions together with the collecting sites.
+/// Takes the position of the council, which then follows the regions together with the collecting sites and the relocation.
 const EXTENSION_MARKER: Committee = Committee { members: Vec::new(), quorum: u8::MAX };
 
 impl Serialize for Configuration {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { council, roots, regions, collecting_sites } = self;
-        match collecting_sites.is_empty() {
+        let Self { council, roots, regions, collecting_sites, relocation } = self;
+        match collecting_sites.is_empty() && relocation.is_none() {
             true => (council, roots, regions).serialize(serializer),
-            false => (EXTENSION_MARKER, roots, regions, (council, collecting_sites)).serialize(serializer),
+            false => (EXTENSION_MARKER, roots, regions, (council, collecting_sites, relocation))
+                .serialize(serializer),
         }
     }
 }
@@ -101,12 +104,12 @@ impl<'de> Visitor<'de> for ConfigurationVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Configuration, A::Error> {
         let first: Committee = read_element(&mut elements)?;
         let (roots, regions) = (read_element(&mut elements)?, read_element(&mut elements)?);
-        let (council, collecting_sites) = if first == EXTENSION_MARKER {
+        let (council, collecting_sites, relocation) = if first == EXTENSION_MARKER {
             read_element(&mut elements)?
         } else {
-            (first, Default::default())
+            (first, Default::default(), None)
         };
-        Ok(Configuration { council, roots, regions, collecting_sites })
+        Ok(Configuration { council, roots, regions, collecting_sites, relocation })
     }
 }
 
@@ -136,6 +139,7 @@ mod tests {
             collecting_sites: (0..shard_count)
                 .map(|shard| (ZoneId(shard), build_committee(500 + 5 * shard)))
                 .collect(),
+            relocation: None,
         }
     }
 

@@ -90,6 +90,7 @@ impl From<ManifestV1> for Manifest {
             devices: manifest.devices.into_iter().map(Into::into).collect(),
             links: manifest.links,
             standby_links: Vec::new(),
+            alternates: Default::default(),
             zones: manifest.zones.into_iter().map(Into::into).collect(),
             workflow: Workflow { inputs, parameters, stages, policy: policy.into() },
         }

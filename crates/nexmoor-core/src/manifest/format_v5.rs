@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::format_v3::FieldsV3;
 use super::format_v4::FieldsV4;
-use super::{IssuedKey, Link, Manifest};
+use super::{Alternates, IssuedKey, Link, Manifest};
 use crate::crypto::{Digest, PublicKey};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,7 @@ pub(super) struct FieldsV5 {
     standby_links: Vec<Link>,
     /// The indexes of the repeaters.
     repeaters: Vec<u32>,
+    alternates: Alternates,
 }
 
 impl FieldsV5 {
@@ -29,6 +30,7 @@ impl FieldsV5 {
         let devices = manifest.devices.iter().filter(|_| manifest.has_aggregation_keys());
         Self {
             shard_size: manifest.workflow.policy.shard_size,
+            alternates: manifest.alternates.clone(),
             standby_links: manifest.standby_links.clone(),
             repeaters: (0..)
                 .zip(&manifest.devices)
@@ -42,6 +44,7 @@ impl FieldsV5 {
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
         manifest.workflow.policy.shard_size = self.shard_size;
+        manifest.alternates = self.alternates;
         manifest.standby_links = self.standby_links;
         for index in self.repeaters {
             manifest.devices.get_mut(index as usize).into_iter().for_each(|device| device.is_repeater = true);

@@ -2,6 +2,7 @@
 
 mod acknowledgment_rule;
 mod aggregation_keys;
+pub(crate) mod alternates;
 mod configuration;
 mod configuration_change;
 mod delegation;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::acknowledgment_rule::ReplicaChangeError;
 pub use self::aggregation_keys::IssuedKey;
+pub use self::alternates::{Alternates, Center, MAX_ALTERNATE_CENTER_COUNT, Placement, Relocation};
 pub use self::configuration::{Committee, Configuration, Sites};
 pub use self::configuration_change::ConfigurationChange;
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
@@ -85,6 +87,9 @@ pub struct Manifest {
     pub standby_links: Vec<Link>,
     /// The zone hierarchy, indexed by [`ZoneId`]. The root is first, and a parent precedes its children.
     pub zones: Vec<Zone>,
+    /// The committees to which the mesh may move.
+    #[serde(skip)]
+    pub alternates: Alternates,
     /// The inputs, parameters, stages and policy.
     pub workflow: Workflow,
 }

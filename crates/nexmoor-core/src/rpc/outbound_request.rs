@@ -49,6 +49,7 @@ pub(crate) enum Topic {
     SignSummary(ZoneId),
     Summary(ZoneId),
     Suspects,
+    LinkSurvey,
     /// By the position of the council in the proof.
     Countersign(usize),
     Endorse,

@@ -42,7 +42,7 @@ fn compute_delays(mesh: &Mesh, source: NodeId, targets: &BTreeSet<NodeId>) -> BT
 }
 
 /// Returns for the devices in and around `zone` a lower bound on the delay to its farthest device.
-fn estimate_eccentricities(mesh: &Mesh, zone: ZoneId) -> BTreeMap<NodeId, u64> {
+pub(super) fn estimate_eccentricities(mesh: &Mesh, zone: ZoneId) -> BTreeMap<NodeId, u64> {
     let nodes = BTreeSet::from_iter(mesh.get_zone_nodes(zone).iter().copied());
     let mut nearest = compute_delays(mesh, mesh.get_zone_nodes(zone)[0], &nodes);
     let mut farthest = nearest.clone();
@@ -87,6 +87,11 @@ fn count_connected_neighbors(mesh: &Mesh, node: NodeId) -> usize {
     max_count
 }
 
+/// Returns the hops that an anchor at `node` pays for the members that its neighbors cannot supply.
+pub(super) fn compute_lacking_hops(mesh: &Mesh, node: NodeId) -> f64 {
+    LACKING_MEMBER_HOPS * OTHER_MEMBER_COUNT.saturating_sub(count_connected_neighbors(mesh, node)) as f64
+}
+
 struct AnchorSearch<'a> {
     mesh: &'a Mesh,
     hop_us: f64,
@@ -98,8 +103,7 @@ impl AnchorSearch<'_> {
     /// Returns the candidate with the least delay in microseconds and the least penalty, and penalizes its surroundings.
     fn select_anchor(&mut self, candidates: impl Iterator<Item = (NodeId, f64)>) -> Option<NodeId> {
         let compute_cost = |(node, delay_us): (NodeId, f64)| {
-            let lacking_count = OTHER_MEMBER_COUNT.saturating_sub(count_connected_neighbors(self.mesh, node));
-            let hop_count = self.penalties[node.to_index()] + LACKING_MEMBER_HOPS * lacking_count as f64;
+            let hop_count = self.penalties[node.to_index()] + compute_lacking_hops(self.mesh, node);
             ((delay_us + hop_count * self.hop_us) as u64, node)
         };
         let (_, anchor) = candidates.map(compute_cost).min()?;

@@ -1,5 +1,6 @@
 //! The zone tree and the anchor of each committee. Together they decide how long a round takes.
 
+mod alternates;
 mod anchors;
 mod bisect;
 mod partition;
@@ -11,6 +12,7 @@ use std::ops::RangeInclusive;
 use nexmoor_core::manifest::Zone;
 use nexmoor_core::{Manifest, Mesh, NodeId, ZoneId};
 
+pub(crate) use self::alternates::select_alternates;
 pub(crate) use self::placement::{evaluate_configuration, evaluate_shards};
 pub(crate) use self::rows::assign_rows;
 pub use self::rows::{RowPartition, partition_rows};

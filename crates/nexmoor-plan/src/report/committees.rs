@@ -37,9 +37,12 @@ fn compute_collusion_probability(member_count: usize, max_corrupt_count: usize) 
 }
 
 /// Returns an upper bound on the probability that a random 2% of the devices can forge or double a mesh-wide value.
-pub(super) fn compute_mesh_wide_probability(reports: &[CommitteeReport]) -> f64 {
+/// `center_count` includes the alternate centers, since colluders may be able to cause a move.
+pub(super) fn compute_mesh_wide_probability(reports: &[CommitteeReport], center_count: usize) -> f64 {
     let mesh_wide = reports.iter().filter(|report| ["root", "council"].contains(&report.kind));
-    mesh_wide.map(|report| report.committee_count as f64 * report.collusion_probability).sum()
+    mesh_wide
+        .map(|report| (center_count * report.committee_count) as f64 * report.collusion_probability)
+        .sum()
 }
 
 /// Returns whether `signers` meet `threshold` without any `removed_count` of those from `first_index` on.

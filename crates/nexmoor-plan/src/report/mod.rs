@@ -45,6 +45,8 @@ pub struct Report<Name = String> {
     pub region_witnesses: Vec<Vec<Name>>,
     /// What each kind of committee tolerates.
     pub committees: Vec<CommitteeReport>,
+    /// The further positions to which the roots and the council can move.
+    pub alternate_center_count: usize,
     /// The devices that lie in no provably 3-robust region.
     pub weak_devices: Vec<Name>,
     /// The weak devices with fewer than 3 neighbors.
@@ -181,6 +183,7 @@ impl<Name> Report<Name> {
             manifest_bytes: plan.signed_manifest.get_bytes().len(),
             device_count: nodes.len(),
             link_count: manifest.links.len(),
+            alternate_center_count: manifest.alternates.centers.len(),
             standby_link_count: manifest.standby_links.len(),
             cell_count: manifest.zones.iter().filter(|zone| zone.children.is_empty()).count(),
             level_count: mesh.get_nodes().map(count_levels).max().unwrap_or(0),

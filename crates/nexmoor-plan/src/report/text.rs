@@ -110,7 +110,7 @@ impl<Name: Display> Display for Report<Name> {
             formatter,
             "  \"collusion\" is the probability that a random 2% of the devices exceed one committee's tolerance.\n  \
              They can forge or double a mesh-wide value with a probability of {:.0e}.",
-            compute_mesh_wide_probability(&self.committees)
+            compute_mesh_wide_probability(&self.committees, 1 + self.alternate_center_count)
         )?;
         writeln!(formatter, "\nWeak devices: {} of {device_count}", self.weak_devices.len())?;
         if !self.weak_devices.is_empty() {

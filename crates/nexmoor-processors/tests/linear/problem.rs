@@ -75,6 +75,7 @@ pub fn build_mesh(side: usize, region_size: u32, period: std::time::Duration) ->
         devices: (0..side * side).map(build_device).collect(),
         links: list_grid_edges(side).map(build_link).collect(),
         standby_links: Vec::new(),
+        alternates: Default::default(),
         zones,
         workflow: Workflow { inputs: vec![source], policy, ..Workflow::default() },
     })

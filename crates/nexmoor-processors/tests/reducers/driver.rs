@@ -72,6 +72,7 @@ impl Driver {
             devices: (0..node_count).map(build_device).collect(),
             links: Vec::new(),
             standby_links: Vec::new(),
+            alternates: Default::default(),
             zones,
             workflow: parse_workflow(workflow).unwrap(),
         };

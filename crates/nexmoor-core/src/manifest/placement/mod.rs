@@ -13,9 +13,9 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 pub(crate) use self::repair::{Availability, Repair};
-use self::selection::{Placement, Shape};
+use self::selection::{Selector, Shape};
 use self::spreading::measure_council;
-use super::{Committee, Configuration, Sites};
+use super::{Alternates, Center, Committee, Configuration, Sites};
 use crate::wire::{Threshold, find_pair};
 use crate::{Mesh, NodeId};
 
@@ -55,15 +55,54 @@ impl Committee {
     pub fn select_site(mesh: &Mesh, anchor: NodeId) -> Self {
         let size = get_site_size(mesh);
         let shape = Shape::new(anchor, size, Vec::new());
-        Placement::new(mesh, &|_| false).select_committee(&shape, &[])
+        Selector::new(mesh, &|_| false).select_committee(&shape, &[])
+    }
+}
+
+impl Alternates {
+    /// Selects a center around each of `center_anchors`, and for each region a site around each of its `site_anchors`. It
+    /// leaves out those that could not sign.
+    pub fn select_committees(mesh: &Mesh, center_anchors: &[NodeId], site_anchors: &[Vec<NodeId>]) -> Self {
+        let (planned, mut selector) = (mesh.get_first_configuration(), Selector::new(mesh, &|_| false));
+        let mut alternates = Self::default();
+        for &center in center_anchors {
+            let mut central = Selector { center, ..Selector::new(mesh, &|_| false) };
+            let council = central.select_council(&[]);
+            central.busy = planned.collecting_sites.values().flat_map(|site| site.members.clone()).collect();
+            let mut roots = Vec::new();
+            while roots.len() < planned.roots.len() {
+                roots.push(central.select_root(&roots, &[]));
+            }
+            let is_whole = |root: &Committee| {
+                root.members.len() == get_root_size(mesh)
+                    && can_sign(mesh, &Threshold::for_computing_quorum(root), &|_| false)
+            };
+            if roots.iter().all(is_whole) && council.members.len() == COUNCIL_SIZE {
+                alternates.centers.push(Center { roots, council });
+            }
+        }
+        let committees = planned.list_committees().chain(alternates.list_committees());
+        selector.busy = committees.flat_map(|committee| committee.members.clone()).collect();
+        for (anchors, sites) in site_anchors.iter().zip(&planned.regions) {
+            // The last planned site never moves, so each alternate has to avoid its farms.
+            let others = sites.0.last().map_or_else(Vec::new, |site| site.members.clone());
+            let select_site = |anchor: &NodeId| {
+                selector.select_committee(&Shape::new(*anchor, get_site_size(mesh), others.clone()), &[])
+            };
+            let is_whole = |site: &Committee| {
+                site.members.len() == get_site_size(mesh) && find_pair(mesh, &site.members).is_some()
+            };
+            alternates.sites.push(anchors.iter().map(select_site).filter(is_whole).collect());
+        }
+        alternates
     }
 }
 
 impl Configuration {
     /// Returns the first configuration of `mesh`.
     pub(super) fn plan_committees(mesh: &Mesh) -> Self {
-        let mut placement = Placement::new(mesh, &|_| false);
-        let mut roots = vec![placement.select_root(&[], &[])];
+        let mut selector = Selector::new(mesh, &|_| false);
+        let mut roots = vec![selector.select_root(&[], &[])];
         let is_small = mesh.get_node_count() <= COUNCIL_SIZE;
         let device_count =
             mesh.get_node_count().saturating_sub(mesh.get_manifest().lineage.count_ineligible());
@@ -76,19 +115,19 @@ impl Configuration {
         for index in 0..site_count.max(1) {
             for (region, sites) in mesh.get_regions().iter().zip(&mut regions) {
                 // On a small tree, the devices that the other sites leave may be too scattered to certify anything.
-                let site = Some(placement.select_site(*region, sites, index));
+                let site = Some(selector.select_site(*region, sites, index));
                 sites.0.extend(site.filter(|site| index == 0 || find_pair(mesh, &site.members).is_some()));
             }
         }
         while roots.len() < ROOT_COUNT && !is_small {
             // Where the sites leave too few devices, only the other root is avoided.
-            if mesh.get_nodes().filter(|node| !placement.busy.contains(node)).count() < get_root_size(mesh) {
-                placement.busy.clear();
+            if mesh.get_nodes().filter(|node| !selector.busy.contains(node)).count() < get_root_size(mesh) {
+                selector.busy.clear();
             }
-            roots.push(placement.select_root(&roots, &[]));
+            roots.push(selector.select_root(&roots, &[]));
         }
-        let council = Placement::new(mesh, &|_| false).select_council(&[]);
-        if let Some(graph) = placement.build_live_graph() {
+        let council = Selector::new(mesh, &|_| false).select_council(&[]);
+        if let Some(graph) = selector.build_live_graph() {
             // Longer routes gain nothing once the council is the easier one to cut off.
             let goal = (&graph, measure_council(&graph, &council.members, &council.members));
             let threshold = Threshold::for_root_value(mesh, &roots[0]).count;
@@ -96,12 +135,12 @@ impl Configuration {
                 find_pair(mesh, members).map_or(0, |_| (members.len() + 1).saturating_sub(threshold))
             };
             if !roots[1].members.is_empty() {
-                roots[1] = placement.move_out_of_cuts(goal, &roots[..1], roots[1].clone(), count_margin);
+                roots[1] = selector.move_out_of_cuts(goal, &roots[..1], roots[1].clone(), count_margin);
             }
             // One member that holds the table suffices to repair the sites.
             for Sites(sites) in regions.iter_mut().filter(|sites| sites.0.len() > 1) {
                 let last =
-                    sites.pop().map(|last| placement.move_out_of_cuts(goal, sites, last, <[NodeId]>::len));
+                    sites.pop().map(|last| selector.move_out_of_cuts(goal, sites, last, <[NodeId]>::len));
                 sites.extend(last);
             }
         }
@@ -115,11 +154,11 @@ impl Configuration {
             });
         }
         let mut configuration = Self { council, roots, regions, ..Self::default() };
-        placement.busy =
+        selector.busy =
             configuration.list_committees().flat_map(|committee| committee.members.clone()).collect();
         for &shard in mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none()) {
-            let site = placement.select_collecting_site(shard, &[]);
-            placement.busy.extend(&site.members);
+            let site = selector.select_collecting_site(shard, &[]);
+            selector.busy.extend(&site.members);
             configuration.collecting_sites.insert(shard, site);
         }
         configuration

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::selection::Placement;
+use super::selection::Selector;
 use super::{can_sign, get_site_size};
 use crate::manifest::{Committee, Configuration, Sites};
 use crate::wire::Threshold;
@@ -83,7 +83,7 @@ impl Sites {
     }
 }
 
-impl Placement<'_> {
+impl Selector<'_> {
     /// Returns a site that can sign, if `site` has a failed member.
     fn repair_collecting_site(&mut self, shard: ZoneId, site: &Committee) -> Option<Committee> {
         (self.count_failed(site) > 0).then_some(())?;
@@ -175,9 +175,23 @@ impl Configuration {
         let Availability { is_failed, is_present, .. } = *availability;
         let busy = self.list_committees().flat_map(|committee| &committee.members).copied();
         let busy = busy.filter(|_| mesh.get_shards().len() > 1).collect();
-        let mut placement = Placement { mesh, is_failed, busy };
-        let (planned, mut repair) =
-            (mesh.get_first_configuration(), Repair { configuration: self.clone(), unconfirmed: Vec::new() });
+        let mut selector = Selector { busy, ..Selector::new(mesh, is_failed) };
+        let mut repair = Repair { configuration: self.clone(), unconfirmed: Vec::new() };
+        // After a move, the members that the manifest lists for that placement are the planned ones.
+        let placement = self.get_placement();
+        let moved = placement.build_configuration(mesh);
+        let planned = moved.as_ref().unwrap_or(mesh.get_first_configuration());
+        if placement.center != 0 {
+            selector.center = planned.roots[0].members[0];
+        }
+        for (index, region) in
+            (0..).zip(mesh.get_regions()).filter(|(index, _)| placement.sites.contains_key(index))
+        {
+            let sites = planned.regions[usize::from(index)].0.iter().enumerate();
+            selector
+                .site_anchors
+                .extend(sites.map(|(position, site)| ((*region, position), site.members[0])));
+        }
         if !mesh.can_replace_members() {
             return repair;
         }
@@ -189,7 +203,7 @@ impl Configuration {
                 Vec::from_iter(roots.filter(|(other, _)| *other != index).map(|(_, root)| root.clone()));
             let next = match is_whole(planned_root) {
                 true => planned_root.clone(),
-                false if placement.count_failed(root) > 0 => placement.repair_root(root, &others),
+                false if selector.count_failed(root) > 0 => selector.repair_root(root, &others),
                 false => continue,
             };
             if repair.confirm_members(availability, &root.members, &next.members) {
@@ -198,9 +212,9 @@ impl Configuration {
         }
         for (index, (region, sites)) in mesh.get_regions().iter().zip(&self.regions).enumerate() {
             let next = if availability.unreadable_regions.contains(region) {
-                placement.repair_unreadable_sites(*region, sites)
+                selector.repair_unreadable_sites(*region, sites)
             } else if availability.has_quorum || sites.is_impaired(mesh, is_failed) {
-                let repaired = placement.repair_sites(*region, sites, &planned.regions[index]);
+                let repaired = selector.repair_sites(*region, sites, &planned.regions[index]);
                 if repaired == *sites {
                     let restored = restore_site(sites, &planned.regions[index], is_present);
                     if !repair.confirm_return(availability, &sites.list_members(), &restored.list_members()) {
@@ -226,7 +240,7 @@ impl Configuration {
                 true if repair.confirm_return(availability, &site.members, &planned_site.members) => {
                     Some(planned_site.clone())
                 }
-                _ if availability.has_quorum => placement.repair_collecting_site(*shard, site),
+                _ if availability.has_quorum => selector.repair_collecting_site(*shard, site),
                 _ => None,
             };
             if let Some(next) = next
@@ -239,13 +253,14 @@ impl Configuration {
             && repair.confirm_return(availability, &self.council.members, &planned.council.members)
         {
             repair.configuration.council = planned.council.clone();
-        } else if placement.count_failed(&self.council) > 0 {
-            placement.busy.clear();
-            let mut next = placement.select_council(&self.council.members);
-            if placement.count_failed(&next) > 0 {
+        } else if selector.count_failed(&self.council) > 0 {
+            selector.busy.clear();
+            let mut next = selector.select_council(&self.council.members);
+            if selector.count_failed(&next) > 0 {
                 // No other device is left for these seats. A suspended one that runs is better than a dead one.
                 let is_failed = &|node| is_failed(node) && !(availability.is_reserve)(node);
-                let refilled = Placement::new(mesh, is_failed).select_council(&next.members);
+                let refilled = Selector { center: selector.center, ..Selector::new(mesh, is_failed) }
+                    .select_council(&next.members);
                 // The order of the same members would depend on whether the round has the results of the probes.
                 if refilled.members.iter().any(|member| !next.contains(*member)) {
                     next = refilled;

@@ -1,6 +1,6 @@
 //! Selects the members of one committee around its anchor.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use super::{COUNCIL_SIZE, get_root_size, get_site_size};
@@ -30,11 +30,15 @@ impl Shape {
     }
 }
 
-pub(super) struct Placement<'a> {
+pub(super) struct Selector<'a> {
     pub mesh: &'a Mesh,
     pub is_failed: &'a dyn Fn(NodeId) -> bool,
     /// The members of other committees, which are avoided to spread the load and the risk.
     pub busy: BTreeSet<NodeId>,
+    /// The anchor of the roots and the council.
+    pub center: NodeId,
+    /// The anchors of the regions' sites where a move has changed them, by region and position.
+    pub site_anchors: BTreeMap<(ZoneId, usize), NodeId>,
 }
 
 /// Returns the shortest path from `source` to `target`, or only `source` if there is none.
@@ -44,9 +48,15 @@ fn find_path(mesh: &Mesh, source: NodeId, target: NodeId) -> Vec<NodeId> {
     search.trace_path(end)
 }
 
-impl<'a> Placement<'a> {
+impl<'a> Selector<'a> {
     pub fn new(mesh: &'a Mesh, is_failed: &'a dyn Fn(NodeId) -> bool) -> Self {
-        Self { mesh, is_failed, busy: BTreeSet::new() }
+        Self {
+            mesh,
+            is_failed,
+            busy: BTreeSet::new(),
+            center: mesh.get_anchor(ZoneId::ROOT),
+            site_anchors: BTreeMap::new(),
+        }
     }
 
     fn get_farm(&self, node: NodeId) -> &str {
@@ -181,6 +191,7 @@ impl<'a> Placement<'a> {
             Vec::from_iter(sites.list_members().into_iter().filter(|member| !previous.contains(member)));
         let mesh = self.mesh;
         let anchor = match mesh.get_zone(region).site.get(index) {
+            _ if let Some(anchor) = self.site_anchors.get(&(region, index)) => *anchor,
             Some(anchor) if index == 0 || mesh.has_collecting_sites() => *anchor,
             _ => self.find_computing_anchor(region, &others),
         };
@@ -194,7 +205,7 @@ impl<'a> Placement<'a> {
 
     /// Selects a root committee outside the farms of `others`, so that no farm holds all of them.
     pub fn select_root(&mut self, others: &[Committee], previous: &[NodeId]) -> Committee {
-        let center = self.mesh.get_anchor(ZoneId::ROOT);
+        let center = self.center;
         let others = Vec::from_iter(others.iter().flat_map(|other| &other.members).copied());
         let is_apart =
             |node: &NodeId| others.iter().all(|other| self.get_farm(*other) != self.get_farm(*node));

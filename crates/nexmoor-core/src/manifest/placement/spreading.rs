@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use super::COUNCIL_SIZE;
 use super::cuts::{Exposure, LiveGraph, TOLERATED_LOSS_COUNT};
-use super::selection::{Placement, Shape};
+use super::selection::{Selector, Shape};
 use crate::manifest::{Committee, PathSearch};
 use crate::wire::find_pair;
 use crate::{NodeId, ZoneId};
@@ -13,7 +13,7 @@ use crate::{NodeId, ZoneId};
 /// How many anchors, evenly spaced by their distance from the center, are tried for a committee that a cut endangers.
 const ALTERNATIVE_ANCHOR_COUNT: usize = 12;
 
-impl<'a> Placement<'a> {
+impl<'a> Selector<'a> {
     /// Returns the graph in which to look for cuts, unless the placement of this mesh ignores them.
     pub fn build_live_graph(&self) -> Option<LiveGraph<'a>> {
         (self.mesh.get_manifest().lineage.placement_version > 0 && self.mesh.get_node_count() > COUNCIL_SIZE)
@@ -69,7 +69,7 @@ impl<'a> Placement<'a> {
 
     /// Selects a compact council, or one that is spread out if a farm or fewer devices could cut off that one's quorum.
     pub fn select_council(&mut self, previous: &[NodeId]) -> Committee {
-        let anchor = self.mesh.get_anchor(ZoneId::ROOT);
+        let anchor = self.center;
         let shape = Shape { domain_limit: COUNCIL_SIZE / 4, ..Shape::new(anchor, COUNCIL_SIZE, Vec::new()) };
         let compact = self.select_committee(&shape, previous);
         let Some(graph) = self.build_live_graph() else { return compact };

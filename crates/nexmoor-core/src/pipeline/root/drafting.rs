@@ -39,6 +39,7 @@ pub(super) struct DraftContext<'a> {
     pub summaries: &'a Summaries,
     pub disabled_regions: Vec<ZoneId>,
     pub evidence: Option<FailureEvidence>,
+    pub placement: Option<crate::manifest::Placement>,
     /// How long the stages of the previous input snapshot took.
     pub stage_time: Duration,
     pub may_keep_snapshot: bool,
@@ -194,6 +195,7 @@ impl Drafter {
             cycle: plan.cycle.filter(|_| !runtime.is_binding_held),
             may_keep_snapshot: context.may_keep_snapshot,
             evidence: context.evidence.clone(),
+            placement: context.placement.clone(),
             time_s: runtime.environment.get_mesh_time().as_secs(),
             absence_clock_s: runtime.absence_clock.find_reading_s(runtime.environment.now),
         };

@@ -19,6 +19,7 @@ mod missing_devices;
 mod outcomes;
 mod overload;
 mod recovery;
+mod relocation;
 mod restarts;
 mod rounds;
 mod routes;

@@ -167,6 +167,7 @@ impl Fixture {
     fn request_endorsement(&mut self, summary: Option<&Summary>, unresponsive: NodeSet) -> bool {
         let proposal = Arc::new(self.build_proposal(summary));
         let choice = ProposalChoice {
+            placement: None,
             root_index: 0,
             is_full_poll: false,
             cycle: None,
@@ -311,6 +312,7 @@ fn known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh() {
     let membership = &mut Arc::make_mut(&mut snapshot.header).membership;
     membership.missing = std::mem::take(&mut membership.absent);
     let choice = ProposalChoice {
+        placement: None,
         root_index: 0,
         is_full_poll: true,
         cycle: None,

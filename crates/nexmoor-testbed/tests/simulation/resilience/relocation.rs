@@ -1,0 +1,84 @@
+//! Committees move when failed links have put them far apart, and return afterwards (R2).
+
+use nexmoor_core::NodeId;
+use nexmoor_core::manifest::{Configuration, Placement};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::search::CycleCost;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{PERIOD_S, assert_total, create_scenario, list_ring_links};
+use crate::schedules::inject_fault;
+use crate::support::build_mesh;
+
+const NODE_COUNT: u32 = 120;
+
+/// Returns a ring with two regions of several shards, whose links across the proposer are dead from cycle 1 until `until_cycle`.
+/// The council and the sites then reach each other only the long way round.
+fn create_cut_ring(cycle_count: usize, until_cycle: usize) -> Scenario {
+    let mut scenario = create_scenario(NODE_COUNT, list_ring_links(NODE_COUNT));
+    let deployment = &mut scenario.deployment;
+    (deployment.workflow.policy.region_size, deployment.workflow.policy.shard_size) = (80, 25);
+    deployment.links.iter_mut().for_each(|link| link.delay_ms = 50.0);
+    for (index, device) in deployment.devices.iter_mut().enumerate() {
+        device.group = format!("farm {}", index / 6);
+    }
+    let proposer = build_mesh(&scenario).get_first_configuration().list_proposers()[0].0;
+    let list_nodes =
+        |offsets: [u32; 2]| offsets.map(|offset| NodeId((proposer + offset) % NODE_COUNT)).to_vec();
+    let cut = FaultKind::Partition {
+        sides: vec![list_nodes([NODE_COUNT - 1, 0]), list_nodes([1, 2])],
+        one_way: false,
+    };
+    let scenario = scenario.add_fault(cut, [], PERIOD_S - 60.0, until_cycle as f64 * PERIOD_S - 60.0);
+    (1..cycle_count)
+        .fold(scenario, |scenario, cycle| scenario.add_readings(cycle, |_| vec![1.0 + cycle as f64]))
+}
+
+fn get_configuration(simulation: &Simulation, node: u32) -> std::sync::Arc<Configuration> {
+    simulation.get_status(NodeId(node)).unwrap().configuration
+}
+
+#[test]
+fn a_cut_through_the_center_is_repaired_and_the_committees_return_once_it_has_healed() {
+    let scenario = create_cut_ring(12, 5);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let times_s =
+        [0, 1, 2, 3, 4].map(|cycle| CycleCost::measure_cycle(&mut simulation, &scenario, cycle).settle_s);
+    assert!(times_s[1] > 30.0 && times_s[2] < 30.0 && times_s[4] < 2.0 * times_s[0], "{times_s:?}");
+    assert!((0..NODE_COUNT).all(|node| get_configuration(&simulation, node).get_placement().center != 0));
+
+    simulation.run_until(12.0 * PERIOD_S);
+    let configuration = get_configuration(&simulation, 0);
+    let planned = simulation.get_mesh().get_first_configuration();
+    assert_eq!(configuration.get_placement().center, 0);
+    assert_eq!((&configuration.council, &configuration.roots), (&planned.council, &planned.roots));
+    assert_total(&mut simulation, 0..NODE_COUNT, 12.0 * f64::from(NODE_COUNT));
+    assert_eq!(simulation.get_violations(), []);
+}
+
+/// The proof of a moved council starts at the planned one, and a new manifest has to find the moved members and tables.
+#[test]
+fn a_moved_mesh_survives_a_dead_proposer_empty_disks_and_a_fleet_change() {
+    let scenario = create_cut_ring(1, 1000).add_readings(1, |_| vec![2.0]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(2.0 * PERIOD_S + 60.0);
+    let moved = get_configuration(&simulation, 0);
+    assert_ne!(moved.get_placement(), &Placement::default());
+    let (proposer, wiped) =
+        (moved.list_proposers()[0], [moved.council.members[15], moved.regions[0].0[0].members[0]]);
+    inject_fault(&mut simulation, FaultKind::Crash, &[proposer], 2.0 * PERIOD_S);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &wiped, 1.0);
+    simulation.run_until(4.0 * PERIOD_S);
+    let repaired = get_configuration(&simulation, wiped[0].0);
+    let kept_count =
+        repaired.council.members.iter().filter(|member| moved.council.contains(**member)).count();
+    assert!(!repaired.has_member(proposer) && kept_count >= 14, "{repaired:?} does not continue {moved:?}");
+
+    simulation.run_until(5.0 * PERIOD_S + 60.0);
+    let version = simulation.plan_update(&scenario.deployment, &[]).unwrap().mesh.get_manifest().version;
+    assert_eq!(simulation.submit_manifest(NodeId(0), version), Some(Ok(())));
+    simulation.run_until(7.0 * PERIOD_S + 60.0);
+    assert_eq!(simulation.list_devices(version).len(), NODE_COUNT as usize);
+    assert_total(&mut simulation, 0..NODE_COUNT, 2.0 * f64::from(NODE_COUNT));
+}
