@@ -61,7 +61,7 @@ pub enum Timer {
     FullPollEnd,
     /// A full poll stops waiting for the late devices and shards.
     FullPollGrace,
-    /// A collecting leader polls the overdue devices again.
+    /// A collecting leader polls the overdue devices again, or a storing leader the shards that its batch lacks.
     PollRepetition,
     /// A collecting leader sends its signers a chunk that is not full.
     ChunkFlush,

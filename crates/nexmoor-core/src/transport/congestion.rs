@@ -79,6 +79,11 @@ impl Congestion {
         now < self.end
     }
 
+    /// Returns whether this device has been congested within the longest allowance.
+    pub fn was_recent(&self, now: Instant) -> bool {
+        self.end > Instant::default() && now < self.end + self.max_allowance
+    }
+
     /// Returns how much longer than planned a reply may take. It shrinks as the queue drains.
     pub fn get_allowance(&self, now: Instant) -> Duration {
         (self.end - now).min(self.max_allowance)

@@ -125,7 +125,7 @@ impl Collector {
 
     /// Returns the full poll whose collecting sites are being asked.
     pub fn get_delegating_poll(&self) -> Option<&FullPoll> {
-        self.get_full_poll().filter(|poll| !poll.is_closed && self.attempt.is_checked)
+        self.get_full_poll().filter(|poll| !poll.is_closed() && self.attempt.is_checked)
     }
 
     pub fn has_rivals(&self) -> bool {
@@ -166,7 +166,7 @@ impl Collector {
             .is_some_and(|draft| find_expired_cycle(context.environment, draft.close_time).is_some())
         {
             self.attempt.aggregator.handle_event(Event::Abandoned);
-            self.attempt.full_poll.take_if(|poll| poll.is_closed);
+            self.attempt.full_poll.take_if(|poll| poll.is_closed());
             (self.attempt.triggers, self.attempt.is_checked) = (Triggers::default(), false);
         }
         self.intake.drop_expired_records(context);
@@ -258,8 +258,8 @@ impl Collector {
         self.attempt.aggregator.handle_event(Event::Certified);
     }
 
-    pub fn handle_failed_shard(&mut self, shard: crate::ZoneId) {
-        self.attempt.full_poll.iter_mut().for_each(|poll| poll.withdraw_shard(shard));
+    pub fn get_full_poll_mut(&mut self) -> Option<&mut FullPoll> {
+        self.attempt.full_poll.as_mut()
     }
 
     /// Closes another batch in place of one that can no longer be signed. If its signers have refused it, they have counted
@@ -268,7 +268,7 @@ impl Collector {
         let Attempt { aggregator, triggers, full_poll, batch_count, .. } = &mut self.attempt;
         aggregator.handle_event(Event::Abandoned);
         triggers.add_request(Instant(0), triggers.highest.into());
-        full_poll.iter_mut().for_each(|poll| poll.is_closed = false);
+        full_poll.iter_mut().for_each(|poll| poll.close_time = None);
         if is_refused {
             (*full_poll, *batch_count) = (None, TableStore::MAX_TABLES_PER_LEADER.max(*batch_count));
         }
@@ -347,9 +347,9 @@ impl Collector {
 
     /// Returns the id of the poll of the devices, which changes whenever they have to be asked anew. A table that arrives
     /// after the poll may refuse records, and a shard may have to be polled directly.
-    pub fn compute_poll_id(&self) -> Digest {
+    pub fn compute_poll_id(&self, context: &Context<'_>) -> Digest {
         let key =
-            self.get_full_poll().map(|poll| (poll.first_cycle, self.attempt.is_checked, poll.count_shards()));
+            self.get_full_poll().map(|poll| (poll.first_cycle, self.attempt.is_checked, poll.count_withdrawn_devices(context)));
         Digest::compute("poll", &(self.attempt.round, key))
     }
 
@@ -358,7 +358,7 @@ impl Collector {
     pub fn list_polled_devices(&self, context: &Context<'_>) -> Vec<NodeId> {
         let heard = list_heard_elsewhere(context, self.get_full_poll().and_then(|poll| poll.cycle));
         let is_lacking = |node: NodeId| match self.get_full_poll() {
-            Some(poll) => !poll.is_delegated(context, node) && !self.has_answered(context, node),
+            Some(poll) => poll.is_polled_directly(context, node) && !self.has_answered(context, node),
             None => {
                 self.intake.find_present(context, node, context.get_cycle()).is_none()
                     && (context.is_listed(node, |membership| &membership.missing)
@@ -401,7 +401,7 @@ impl Collector {
             (context.environment, context.get_mesh(), context.device.list_rivals());
         self.intake.send_chunks(context, true, actions);
         // The clock may have been set back since the full poll began.
-        let open = self.attempt.full_poll.as_mut().filter(|poll| !poll.is_closed);
+        let open = self.attempt.full_poll.as_mut().filter(|poll| !poll.is_closed());
         let ends_gather = open
             .map(|poll| poll.cycle = poll.cycle.min(find_ended_cycle(mesh, environment.get_mesh_time())))
             .is_some();
@@ -446,7 +446,7 @@ impl Collector {
         (attempt.announced_trigger, attempt.is_awaited) =
             (RoundTrigger::None, header.trigger > RoundTrigger::None);
         if let Some(poll) = attempt.full_poll.as_mut().filter(|_| ends_gather) {
-            poll.is_closed = true;
+            poll.close_time = Some(environment.now);
         }
         actions.push(Action::StartDraft(table));
         Some(())
@@ -487,7 +487,7 @@ impl Collector {
 
     /// Closes the batch that is due, or else keeps the signers up to date.
     pub fn advance_batch(&mut self, context: &Context<'_>, progress: Progress, actions: &mut Actions) {
-        let open = self.get_full_poll().filter(|poll| !poll.is_closed);
+        let open = self.get_full_poll().filter(|poll| !poll.is_closed());
         let gather = open.map(|poll| poll.build_gather(context, &self.intake, progress.is_poll_repeated));
         let trigger_time =
             if gather.is_some() { None } else { self.poll_trigger(context, progress, actions) };

@@ -3,6 +3,7 @@
 //! In a region of several shards, the first signers of that site are the first leader's **followers**. They get the early and
 //! the large shard batches as those arrive, so only a short delta is on the round's path.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -41,6 +42,8 @@ pub(super) struct DraftSender {
     summarizer: Option<NodeId>,
     /// The earliest time of the next report that the sites cannot store the draft.
     next_report: Instant,
+    /// The shard batches that the signers have been sent in this round.
+    forwarded: BTreeSet<Digest>,
 }
 
 /// Returns the members that may summarize a batch of `leader`, in the order in which they are asked. With `has_followers`, the
@@ -58,8 +61,8 @@ fn list_summarizers(sites: &Sites, leader: NodeId, has_followers: bool) -> Vec<N
 
 impl DraftSender {
     pub fn new(region: ZoneId) -> Self {
-        let (informed, followers, streamed, offered, certified, summarizer, next_report) = Default::default();
-        Self { region, informed, followers, streamed, offered, certified, summarizer, next_report }
+        let (informed, followers, streamed, offered, certified, summarizer, next_report, forwarded) = Default::default();
+        Self { region, informed, followers, streamed, offered, certified, summarizer, next_report, forwarded }
     }
 
     /// Starts on the next round. The signers get the chunks of the pool again, since they keep a chunk for only two rounds.
@@ -101,12 +104,15 @@ impl DraftSender {
 
     /// Sends `chunk` to the signers, and in the same multicast to the followers if it is early or large.
     pub fn send_shard_batch(&mut self, runtime: &mut Runtime, chunk: &Arc<AttestedChunk>, item: &Item) {
+        // A collecting leader repeats its batch when the confirmation is late, which is when the radio is busiest.
+        if !self.forwarded.insert(chunk.digest) {
+            return;
+        }
         self.send_operand(runtime, item);
         let is_large =
             matches!(item, Item::ShardBatch { batch, .. } if batch.records.len() >= MIN_STREAMED_BYTES);
         if (is_large || runtime.environment.get_cycle_position().is_in_window)
             && self.streamed.len() < MAX_BASE_COUNT
-            && self.streamed.iter().all(|other| other.digest != chunk.digest)
         {
             self.streamed.push(chunk.clone());
             runtime.send_item(Audience::Committee, &self.followers, item);

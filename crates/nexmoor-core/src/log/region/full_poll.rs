@@ -1,8 +1,10 @@
 //! A region's full poll: whom it asks, whom it waits for, and for how long.
 //!
-//! The first leader leaves each shard to its collecting site. It polls the other devices itself.
+//! A leader leaves each shard to its collecting site, since a region's signed records would jam its relays for a minute. It polls
+//! only the other devices itself.
 
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use super::context::Context;
 use super::intake::Intake;
@@ -48,11 +50,14 @@ pub(super) struct FullPoll {
     pub cycle: Option<u64>,
     /// The earliest cycle in which a record must have arrived, or its device is polled.
     pub first_cycle: u64,
-    pub is_closed: bool,
+    /// When a batch has ended it.
+    pub close_time: Option<Instant>,
     /// Whether this member has been the first one that can lead since, so that it stands in only for an outage.
     pub was_first: bool,
     /// The shards that are left to their collecting sites, and when half of them had answered.
     shards: BTreeMap<ZoneId, ShardState>,
+    /// When each shard was withdrawn from its site.
+    withdrawals: BTreeMap<ZoneId, Instant>,
     median_time: Option<Instant>,
     /// When the latest batch of each shard has arrived.
     batch_times: BTreeMap<ZoneId, Instant>,
@@ -89,12 +94,12 @@ impl FullPoll {
         may_start: bool,
     ) -> Option<Self> {
         let (environment, mesh, now) = (context.environment, context.get_mesh(), context.environment.now);
-        // A stand-in polls the devices itself, since the collecting sites deliver to the first member.
+        // Without replicas, a stand-in polls the devices itself, since a collecting leader alone must not leave them missing.
         let is_first = context.find_other_leader().is_none();
         let shards = mesh
             .get_region_shards(context.region)
             .iter()
-            .filter(|shard| is_first && **shard != context.region);
+            .filter(|shard| (is_first || context.has_replicas()) && **shard != context.region);
         let shards = BTreeMap::from_iter(shards.map(|shard| (*shard, ShardState::Polling)));
         let margin = if shards.is_empty() { environment.timing.get_timeout(0) / 2 } else { Duration::ZERO };
         let remaining = compute_remaining_time(environment, cycle, margin);
@@ -110,11 +115,11 @@ impl FullPoll {
         let is_outdated = |current: &Self| {
             (!remaining.is_zero() && end > current.end + context.transit_time)
                 || !current.is_current(environment)
-                || (current.is_closed && current.cycle < cycle.min(ended_cycle))
+                || (current.is_closed() && current.cycle < cycle.min(ended_cycle))
         };
         let open = match current {
             Some(current) if !is_outdated(&current) => return Some(current),
-            replaced => replaced.filter(|replaced| !replaced.is_closed),
+            replaced => replaced.filter(|replaced| !replaced.is_closed()),
         };
         may_start.then(|| Self {
             // An overdue full poll keeps its start, or a period shorter than the poll's timeouts would restart it for ever.
@@ -127,18 +132,23 @@ impl FullPoll {
             first_cycle: open
                 .filter(|_| !polls_provisional(mesh))
                 .map_or(context.get_cycle(), |open| open.first_cycle),
-            is_closed: false,
+            close_time: None,
             was_first: false,
             shards,
+            withdrawals: BTreeMap::new(),
             median_time: None,
             batch_times: BTreeMap::new(),
         })
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.close_time.is_some()
+    }
+
     /// Returns whether it covers the latest window. Under a period that is shorter than a full poll, an open one has to do.
     pub fn is_current(&self, environment: &Environment) -> bool {
         self.cycle >= find_ended_cycle(&environment.mesh, environment.get_mesh_time())
-            || (!self.is_closed && !polls_provisional(&environment.mesh))
+            || (!self.is_closed() && !polls_provisional(&environment.mesh))
     }
 
     /// Returns whether the pool has a record of `node` after which that device is polled no more.
@@ -179,9 +189,41 @@ impl FullPoll {
             .map(|(shard, _)| *shard)
     }
 
+    /// Returns the shards with an expected device that is reachable, and of which no leader has a record.
+    pub fn list_incomplete_shards(&self, context: &Context<'_>, intake: &Intake) -> Vec<ZoneId> {
+        let heard = list_heard_elsewhere(context, self.cycle);
+        let is_lacking = |node: &NodeId| {
+            !self.has_final_record(context, intake, *node)
+                && !heard.contains(node)
+                && is_expected(context, intake, *node)
+                && context.device.is_reachable(*node)
+        };
+        self.shards.keys().copied().filter(|shard| context.get_mesh().get_zone_nodes(*shard).iter().any(is_lacking)).collect()
+    }
+
     /// Polls the devices of `shard` directly, since its site cannot sign or stays silent.
-    pub fn withdraw_shard(&mut self, shard: ZoneId) {
+    pub fn withdraw_shard(&mut self, now: Instant, shard: ZoneId) {
         self.shards.remove(&shard);
+        self.withdrawals.insert(shard, now);
+    }
+
+    /// Leaves each withdrawn shard to its site again if a link has returned since, at `recovery_time`, and that site `can_sign`.
+    pub fn restore_shards(&mut self, recovery_time: Instant, can_sign: impl Fn(ZoneId) -> bool) {
+        let restored = self.withdrawals.extract_if(.., |shard, time| *time < recovery_time && can_sign(*shard));
+        self.shards.extend(restored.map(|(shard, _)| (shard, ShardState::Polling)));
+    }
+
+    /// Returns whether the poll asks `node` itself. In a withdrawn shard it must be reachable, since all devices behind a
+    /// partition would otherwise answer before their site has returned.
+    pub fn is_polled_directly(&self, context: &Context<'_>, node: NodeId) -> bool {
+        let is_withdrawn = self.withdrawals.contains_key(&context.get_mesh().get_node_shard(node));
+        !self.is_delegated(context, node) && (!is_withdrawn || context.device.is_reachable(node))
+    }
+
+    /// Returns the number of reachable devices in the withdrawn shards.
+    pub fn count_withdrawn_devices(&self, context: &Context<'_>) -> usize {
+        let nodes = self.withdrawals.keys().flat_map(|shard| context.get_mesh().get_zone_nodes(*shard));
+        nodes.filter(|node| context.device.is_reachable(**node)).count()
     }
 
     pub fn build_shard_poll(&self, context: &Context<'_>, intake: &Intake, shard: ZoneId) -> ShardPoll {

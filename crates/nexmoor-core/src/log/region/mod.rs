@@ -65,6 +65,8 @@ pub(crate) struct RegionLeader {
     was_first: bool,
     /// When this member first led in this boot.
     takeover_time: Option<Instant>,
+    /// When the shards that a closed full poll lacks were last asked again.
+    repetition_time: Instant,
 }
 
 impl RegionLeader {
@@ -77,6 +79,7 @@ impl RegionLeader {
             transit_time,
             was_first: false,
             takeover_time: None,
+            repetition_time: Instant(0),
         }
     }
 
@@ -341,6 +344,9 @@ impl RegionLeader {
             self.measure_transit_time(runtime);
         }
         self.poll_shards(runtime, batches);
+        if is_first && !is_proposed {
+            self.repeat_shard_polls(runtime, batches);
+        }
         let is_poll_repeated = self.poll_devices(runtime, batches);
         self.sender.inform_signers(runtime, &self.collector.intake.pool);
         let progress = Progress { is_proposed, is_computing, is_poll_repeated };

@@ -81,13 +81,15 @@ impl RegionLeader {
     /// Asks the collecting sites that have not answered the full poll. The successor of a collecting leader gets a new request,
     /// which lists the records that have arrived meanwhile.
     pub(super) fn poll_shards(&mut self, runtime: &mut Runtime, batches: &Batches) -> Option<()> {
-        self.collector.get_full_poll()?;
+        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+        let can_sign = |shard| {
+            let site = configuration.get_collecting_site(&mesh, shard);
+            let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
+            Threshold::for_region_value(&mesh, site).is_met(&mesh, &reachable)
+        };
+        self.collector.get_full_poll_mut()?.restore_shards(runtime.transport.get_recovery_time(), can_sign);
         self.run_collector(runtime, batches, |collector, context, _| collector.update_shards(context));
-        let (mesh, configuration, poll) = (
-            runtime.environment.mesh.clone(),
-            runtime.get_configuration(),
-            self.collector.get_delegating_poll()?,
-        );
+        let poll = self.collector.get_delegating_poll()?;
         let (environment, key) =
             (&runtime.environment, (runtime.environment.node, self.collector.get_round(), poll.end.0));
         let work_time = (poll.end - environment.now) + get_shard_grace(environment, self.transit_time.0);
@@ -120,8 +122,33 @@ impl RegionLeader {
             if !Threshold::for_region_value(&mesh, site).is_met(&mesh, &reachable)
                 || runtime.has_tried_all(topic)
             {
-                self.collector.handle_failed_shard(shard);
+                self.collector.get_full_poll_mut()?.withdraw_shard(runtime.environment.now, shard);
             }
+        }
+        Some(())
+    }
+
+    /// Asks the shards that a closed full poll lacks again, until its round has a proposal. A round that waits for other regions
+    /// then also counts the devices that an outage has kept from this poll. The interval doubles unless a link has returned.
+    pub(super) fn repeat_shard_polls(&mut self, runtime: &mut Runtime, batches: &Batches) -> Option<()> {
+        let close_time = self.collector.get_full_poll().filter(|poll| poll.count_shards() > 0)?.close_time?;
+        let (now, previous) = (runtime.environment.now, self.repetition_time.max(close_time));
+        let grace = get_shard_grace(&runtime.environment, self.transit_time.0);
+        let interval = if runtime.transport.get_recovery_time() > previous { grace } else { grace + (previous - close_time) };
+        runtime.environment.poll_deadline(Timer::PollRepetition, previous + interval).then_some(())?;
+        self.repetition_time = now;
+        runtime.environment.request_pass();
+        let requests = self.run_collector(runtime, batches, |collector, context, _| {
+            let (poll, intake) = (collector.get_full_poll()?, &collector.intake);
+            let shards = poll.list_incomplete_shards(context, intake).into_iter();
+            Some(Vec::from_iter(shards.map(|shard| poll.build_shard_poll(context, intake, shard))))
+        })?;
+        for poll in requests {
+            let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+            let members = &configuration.get_collecting_site(&mesh, poll.shard).members;
+            let id = Digest::compute("repeated shard poll", &(runtime.environment.node, now.0));
+            let request = runtime.sign_request(id, RequestBody::PollShard(poll));
+            runtime.send_item(Audience::Any, members, &request);
         }
         Some(())
     }
@@ -129,8 +156,8 @@ impl RegionLeader {
     /// Polls the devices that the full poll lacks, or at the first member those that the latest round has lacked. Until then it
     /// tests the routes to the other sites. Returns whether the poll is finished or has been repeated.
     pub(super) fn poll_devices(&mut self, runtime: &mut Runtime, batches: &Batches) -> bool {
-        let (round, topic, id) =
-            (self.collector.get_round(), Topic::Poll(self.region), self.collector.compute_poll_id());
+        let (round, topic) = (self.collector.get_round(), Topic::Poll(self.region));
+        let id = self.run_collector(runtime, batches, |collector, context, _| collector.compute_poll_id(context));
         let (start, latest) =
             (self.collector.get_full_poll().map(|poll| poll.start), runtime.get_latest_proposal().clone());
         if start.is_some_and(|start| !runtime.environment.poll_deadline(Timer::FullPollStart, start)) {
@@ -164,7 +191,10 @@ impl RegionLeader {
             false => Vec::new(),
         };
         let complete = |item| OutboundRequest { policy, ..OutboundRequest::new(Audience::Each, nodes, item) };
-        let call = runtime.publish_request(topic, id, || RequestBody::Poll { round }, complete);
+        // The answers to a poll would bypass the collecting sites.
+        let is_reminder = !has_missing && runtime.environment.mesh.get_region_shards(self.region).len() > 1;
+        let build_body = || if is_reminder { RequestBody::Missed { round } } else { RequestBody::Poll { round } };
+        let call = runtime.publish_request(topic, id, build_body, complete);
         // While records arrive, the others may be in a queue.
         if start.is_some() {
             call.record_progress(self.collector.intake.last_arrival);

@@ -4,7 +4,6 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use core::cmp::Ordering;
 
 use crate::aggregator::{self, Aggregator, Cause, Event, Gather, State};
 use crate::crypto::Digest;
@@ -42,6 +41,10 @@ pub(super) struct Context<'a> {
     /// The pause in the arrivals after which a batch closes, and the least time between two receipts.
     pub quiet_time: Duration,
     pub receipt_interval: Duration,
+    /// When this device got its latest outcome.
+    pub outcome_time: Instant,
+    /// The least time between two batches with a record that its device keeps repeating.
+    pub redelivery_interval: Duration,
     pub is_reachable: &'a dyn Fn(NodeId) -> bool,
 }
 
@@ -104,6 +107,8 @@ struct Passed {
     /// When that batch has closed, and the round and the cycle of the latest poll then.
     close_time: Instant,
     poll: Option<(Round, Option<u64>)>,
+    /// When the first batch with it has closed.
+    first_time: Instant,
     /// Whether its device has repeated it since.
     is_repeated: bool,
 }
@@ -156,6 +161,10 @@ impl ShardCollector {
         &self.unconfirmed
     }
 
+    pub fn get_poll(&self) -> Option<&Poll> {
+        self.poll.as_ref()
+    }
+
     /// Returns the poll that no batch has ended.
     pub fn get_open_poll(&self) -> Option<&Poll> {
         self.poll.as_ref().filter(|_| self.aggregator.get_gather().is_some())
@@ -201,7 +210,7 @@ impl ShardCollector {
     }
 
     /// Takes a verified record. Returns false if the storing site has to get it with its signature: a batch cannot hold
-    /// it, a wait would misdate it, or its device repeats it for the second time and may have missed its outcome.
+    /// it, a wait would misdate it, or its device keeps repeating it after a round and may have missed its outcome.
     pub fn handle_record(
         &mut self,
         context: &Context<'_>,
@@ -234,12 +243,16 @@ impl ShardCollector {
                 && passed
                     .as_ref()
                     .is_none_or(|passed| passed.signed.content.ancestry.boots.len() != boot_count);
-        let is_outdated = passed.is_some_and(|passed| {
-            match passed.signed.content.record_version.sequence.cmp(&version.sequence) {
-                Ordering::Equal => needs_reply && core::mem::replace(&mut passed.is_repeated, true),
-                ordering => ordering.is_gt(),
-            }
-        });
+        let is_latest = |passed: &&&mut Passed| passed.signed.content.record_version == version;
+        let passed_time = passed.as_ref().filter(is_latest).map(|passed| passed.close_time);
+        let (mut is_redundant, mut is_outdated) = (false, false);
+        if let Some(passed) = passed {
+            let ordering = passed.signed.content.record_version.sequence.cmp(&version.sequence);
+            is_redundant = ordering.is_gt()
+                || (ordering.is_eq() && needs_reply && core::mem::replace(&mut passed.is_repeated, true));
+            // Until then, a late receipt or a late round explains the repetition, and a signed record would delay both.
+            is_outdated = is_redundant && context.outcome_time > passed.first_time;
+        }
         if is_outdated
             || is_unordered
             || matches!(record.input_age, Some(InputAge::Measured { is_time_checked: false, .. }))
@@ -250,7 +263,8 @@ impl ShardCollector {
         // The answer to a repeated poll has often been overtaken by its original.
         let poll = self.poll.as_ref().map(|poll| (poll.round, poll.cycle));
         let passed = self.passed.get(&record.node).filter(|passed| passed.poll == poll && !needs_reply);
-        if passed.is_none_or(|passed| passed.signed.content.record_version != version) {
+        let is_stale = passed_time.is_some_and(|time| context.now > time + context.redelivery_interval);
+        if (!is_redundant || is_stale) && passed.is_none_or(|passed| passed.signed.content.record_version != version) {
             self.insert_record(context.now, signed, is_urgent);
         }
         if needs_reply {
@@ -293,8 +307,10 @@ impl ShardCollector {
         self.aggregator.handle_event(Event::Opened(Gather { awaited, earliest_end, deadline }));
         let references = self.poll.iter().map(|poll| &poll.reference).chain([&self.predicted]);
         let reference = references.into_iter().find(|reference| reference.id == *reference_id).cloned();
+        // A reference is as long as the bytes that it saves, so only the window has time for it.
+        let is_early = earliest_end > context.now;
         let (lacking_reference, reference) =
-            (reference_id.filter(|_| reference.is_none()), reference.unwrap_or_default());
+            (reference_id.filter(|_| reference.is_none() && is_early), reference.unwrap_or_default());
         self.poll = Some(Poll {
             id,
             author,
@@ -340,10 +356,9 @@ impl ShardCollector {
             .take_records(|pooled| versions.get(&pooled.record.node) == Some(&pooled.record.record_version))
         {
             let VerifiedRecord::Signed(signed) = record else { continue };
-            let is_repeated = self.passed.get(&signed.content.node).is_some_and(|passed| {
-                passed.is_repeated && passed.signed.content.record_version == signed.content.record_version
-            });
-            self.passed.insert(signed.content.node, Passed { signed, close_time, poll, is_repeated });
+            let earlier = self.passed.get(&signed.content.node).filter(|passed| passed.signed.content.record_version == signed.content.record_version);
+            let (first_time, is_repeated) = earlier.map_or((close_time, false), |passed| (passed.first_time, passed.is_repeated));
+            self.passed.insert(signed.content.node, Passed { signed, close_time, poll, first_time, is_repeated });
         }
         self.predicted = self.predicted.add_records(mesh, &chunk.batch.records);
         let item = chunk.pack_batch(mesh, &draft.reference, true);

@@ -23,7 +23,7 @@ use crate::wire::{
     ChunkSelection, ConfirmationStatus, Dependency, Item, Membership, NodeSet, Record, RecordChunk,
     RequestBody, RoundHeader, ShardBatch, ShardHeader, ShardPoll, Signed, Statement, Threshold,
 };
-use crate::{Mesh, NodeId, Round, ZoneId};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 pub(crate) struct ShardMember {
     shard: ZoneId,
@@ -37,6 +37,10 @@ pub(crate) struct ShardMember {
     latest_signers: Vec<NodeId>,
     /// The latest cycle in which this member has told the devices that it leads in place of the first.
     announced_cycle: Option<u64>,
+    /// The unconfirmed batches that a storing stand-in has been sent, each with that member.
+    copied_batches: Vec<(Digest, NodeId)>,
+    /// The round of this device's latest outcome, and when that arrived.
+    shown_round: (Option<Round>, Instant),
 }
 
 /// Returns the members of the storing sites of `shard`, in the order in which they lead.
@@ -70,6 +74,8 @@ impl ShardMember {
             informed: Vec::new(),
             latest_signers: Vec::new(),
             announced_cycle: None,
+            copied_batches: Vec::new(),
+            shown_round: Default::default(),
         }
     }
 
@@ -99,6 +105,8 @@ impl ShardMember {
             polls_provisional: polls_provisional(mesh),
             quiet_time: self.transit_time / 4,
             receipt_interval: environment.timing.get_timeout(0) / 2,
+            outcome_time: self.shown_round.1,
+            redelivery_interval: environment.timing.get_round_timeout() / 2,
             is_reachable: &|node| transport.is_reachable(environment, node),
         };
         operation(&mut self.collector, &context)
@@ -284,6 +292,19 @@ impl ShardMember {
         finished.into_iter().for_each(|digest| self.collector.handle_confirmation(digest));
     }
 
+    /// Sends each batch once to a storing member that has polled the shard beside the first, until that poll's round has an outcome.
+    fn copy_batches(&mut self, runtime: &mut Runtime) -> Option<()> {
+        let (unconfirmed, poll) = (self.collector.get_unconfirmed(), self.collector.get_poll()?);
+        (!unconfirmed.is_empty() && self.shown_round.0 < Some(poll.round) && poll.author != runtime.environment.node).then_some(())?;
+        (runtime.select_leader(&list_parents(runtime, self.shard)) != Some(poll.author)).then_some(())?;
+        let keys = unconfirmed.iter().map(|held| (held.chunk.digest, poll.author));
+        let copied = core::mem::replace(&mut self.copied_batches, keys.collect());
+        for held in unconfirmed.iter().filter(|held| !copied.contains(&(held.chunk.digest, poll.author))) {
+            runtime.send_reply(poll.author, &held.item);
+        }
+        Some(())
+    }
+
     /// Sends the records that no batch will deliver to the storing site, with their signatures.
     fn yield_records(&mut self, runtime: &mut Runtime, has_site_changed: bool) {
         for (record, needs_reply) in self.collector.take_records(has_site_changed) {
@@ -362,6 +383,9 @@ impl ShardMember {
 
     /// Does the work that is due. `latest` is the round and the header of this device's latest outcome.
     pub fn advance_member(&mut self, runtime: &mut Runtime, latest: Option<(Round, &RoundHeader)>) {
+        if self.shown_round.0 != latest.map(|(round, _)| round) {
+            self.shown_round = (latest.map(|(round, _)| round), runtime.environment.now);
+        }
         self.start_scheduled_poll(runtime, latest);
         self.announce_takeover(runtime);
         let threshold = self.select_signers(runtime);
@@ -384,6 +408,7 @@ impl ShardMember {
         }
         self.poll_devices(runtime);
         self.certify_draft(runtime, threshold);
+        self.copy_batches(runtime);
         self.deliver_batches(runtime);
     }
 }

@@ -119,6 +119,8 @@ pub(crate) enum Event {
     Receipt,
     /// A member has begun to lead, and lacks the records that were confirmed before.
     Takeover,
+    /// A storing member says that the latest round lists this device as absent.
+    Missed,
     /// The outcome of `round` has arrived. It has newly shown a record of this boot if `is_admitted`, and one that this
     /// boot has not signed if `is_forged`.
     Outcome { round: Round, is_admitted: bool, has_unshown_record: bool, is_forged: bool },
@@ -236,6 +238,7 @@ impl Submitter {
                     latest.fallback = target;
                 }
             }
+            Event::Missed => self.latest.iter_mut().for_each(|latest| latest.needs_reply = true),
             Event::Takeover => {
                 if let State::AwaitingDecision { receipt_expiry: Some(expiry) } = &mut self.state {
                     *expiry = (*expiry).min(context.now + context.timeout / 2);

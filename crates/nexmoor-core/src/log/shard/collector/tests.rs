@@ -50,6 +50,8 @@ impl Fixture {
             polls_provisional: true,
             quiet_time: Duration::from_secs(1),
             receipt_interval: Duration::from_secs(2),
+            outcome_time: Instant(if time_s < 90 { 0 } else { 90 * SECOND_US }),
+            redelivery_interval: Duration::from_secs(30),
             is_reachable: &|node| Some(node) != self.unreachable,
         };
         step(&mut self.collector, &context)
@@ -159,14 +161,18 @@ fn the_poll_of_a_new_storing_leader_gets_the_confirmed_records_again_without_ask
 }
 
 #[test]
-fn a_repeated_record_joins_one_more_batch_and_then_goes_to_the_storing_site() {
+fn a_repeated_record_joins_few_batches_and_goes_to_the_storing_site_only_after_an_outcome() {
     let mut fixture = Fixture::new();
     fixture.send_records(5, 0..3);
     fixture.poll_batch(20);
     assert!(fixture.deliver_record(40, create_record(1, 1), true));
     assert_eq!(fixture.poll_batch(41), Some(([1].into(), None)));
-    assert!(!fixture.deliver_record(60, create_record(1, 1), true));
-    assert!(fixture.send_record(61, create_record(1, 2)));
+    for (time_s, expected) in [(60, None), (80, Some(([1].into(), None)))] {
+        assert!(fixture.deliver_record(time_s, create_record(1, 1), true));
+        assert_eq!(fixture.poll_batch(time_s + 1), expected);
+    }
+    assert!(!fixture.deliver_record(95, create_record(1, 1), true));
+    assert!(fixture.send_record(96, create_record(1, 2)));
 }
 
 #[test]
