@@ -55,6 +55,8 @@ pub(super) struct Progress {
     pub is_computing: bool,
     /// Whether the poll of the devices is finished or has been repeated.
     pub is_poll_repeated: bool,
+    /// Whether a long delta is on its way to the summarizing site. The next one would repeat it, and wait behind it.
+    pub is_delivering: bool,
 }
 
 /// The state that ends with the round.
@@ -477,7 +479,7 @@ impl Collector {
         if self.attempt.announced_trigger < trigger && (is_recovery || trigger == RoundTrigger::Background) {
             self.send_notice(trigger, actions);
         }
-        Some(time).filter(|_| !progress.is_proposed)
+        Some(time).filter(|_| !progress.is_proposed && !progress.is_delivering)
     }
 
     /// Notes the shards that have answered the full poll.

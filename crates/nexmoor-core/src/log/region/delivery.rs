@@ -142,6 +142,13 @@ impl DraftSender {
         }
     }
 
+    /// Returns whether the offer of a long delta has been neither confirmed nor repeated.
+    pub fn is_delivering(&self, runtime: &Runtime) -> bool {
+        runtime.environment.mesh.get_region_shards(self.region).len() > 1
+            && matches!(self.offered.as_ref().or(self.certified.as_ref()), Some(Item::Batch(_, delta)) if delta.len() >= MIN_STREAMED_BYTES)
+            && runtime.rpc.find_call(Topic::Offer(self.region)).is_some_and(|call| call.is_awaiting_first_reply())
+    }
+
     /// Stores the `table` of a new draft.
     pub fn start_draft(&mut self, runtime: &mut Runtime, draft: &Draft, table: &Table) {
         let (batch, tables) = (draft.batch, &mut runtime.store.modify_state().member.tables);

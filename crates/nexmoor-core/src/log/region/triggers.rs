@@ -195,7 +195,12 @@ impl Triggers {
         let is_carried_over = environment.fits_before_scheduled_round()
             && environment.precedes_cycle(if is_background { latest } else { first });
         (environment.has_spare_time() || is_carried_over).then_some(())?;
-        let (remaining_count, transit_time) = (batch_limit.saturating_sub(batch_count), context.transit_time);
+        let (remaining_count, mesh) = (batch_limit.saturating_sub(batch_count), context.get_mesh());
+        // The collecting sites have already waited for a pause.
+        let transit_time = match mesh.get_region_shards(context.region).len() {
+            1 => context.transit_time,
+            _ => context.transit_time.min(mesh.get_policy().deadline / 8),
+        };
         let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
         Some(match () {
             _ if remaining_count == 0 && has_draft => return None,

@@ -177,16 +177,15 @@ impl Scheduler {
         let share = if demand.is_urgent { BUCKET_SIZE } else { BACKGROUND_SHARE };
         let budget_time = environment.now + (self.budget_end - environment.now).saturating_sub(share);
         // The budget rations demands that never stop, so a round also follows a pause in them. The gap before it doubles, but
-        // leaves time for the round wherever the deadline and the duty cycle allow.
+        // leaves time for the round wherever the deadline can be met.
         let pause = (deadline / 5).max(timing.get_round_time() / 2);
-        let is_limited =
-            timing.get_round_time() * 3 < deadline && environment.budget_refill_time < MAX_DUTY_REFILL_TIME;
-        let gap = (pause * (1 << self.overdraft_count.min(8))).min(if is_limited {
-            deadline / 2
-        } else {
-            Duration::MAX
-        });
-        let quiet_end = (earliest + gap).max(demand.latest_time + pause);
+        let limit = if timing.get_round_time() * 3 < deadline { deadline / 2 } else { Duration::MAX };
+        let gap = (pause * (1 << self.overdraft_count.min(8))).min(limit);
+        // A record that has just missed a round needs two. So the gap counts from that one while the duty cycle allows it.
+        let quiet_end = match environment.budget_refill_time < MAX_DUTY_REFILL_TIME {
+            true => (earliest + gap).max(demand.latest_time + pause),
+            false => earliest.max(demand.latest_time) + gap,
+        };
         let is_in_window = environment.get_cycle_position().is_in_window;
         let has_time = (is_in_window && demand.is_urgent && environment.has_spare_time())
             || ((!is_in_window || demand.is_carried_over) && environment.fits_before_scheduled_round());
