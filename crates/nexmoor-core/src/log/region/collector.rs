@@ -350,8 +350,9 @@ impl Collector {
     /// Returns the id of the poll of the devices, which changes whenever they have to be asked anew. A table that arrives
     /// after the poll may refuse records, and a shard may have to be polled directly.
     pub fn compute_poll_id(&self, context: &Context<'_>) -> Digest {
-        let key =
-            self.get_full_poll().map(|poll| (poll.first_cycle, self.attempt.is_checked, poll.count_withdrawn_devices(context)));
+        let key = self
+            .get_full_poll()
+            .map(|poll| (poll.first_cycle, self.attempt.is_checked, poll.count_withdrawn_devices(context)));
         Digest::compute("poll", &(self.attempt.round, key))
     }
 

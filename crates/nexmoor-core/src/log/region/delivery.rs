@@ -61,7 +61,8 @@ fn list_summarizers(sites: &Sites, leader: NodeId, has_followers: bool) -> Vec<N
 
 impl DraftSender {
     pub fn new(region: ZoneId) -> Self {
-        let (informed, followers, streamed, offered, certified, summarizer, next_report, forwarded) = Default::default();
+        let (informed, followers, streamed, offered, certified, summarizer, next_report, forwarded) =
+            Default::default();
         Self { region, informed, followers, streamed, offered, certified, summarizer, next_report, forwarded }
     }
 
@@ -146,7 +147,10 @@ impl DraftSender {
     pub fn is_delivering(&self, runtime: &Runtime) -> bool {
         runtime.environment.mesh.get_region_shards(self.region).len() > 1
             && matches!(self.offered.as_ref().or(self.certified.as_ref()), Some(Item::Batch(_, delta)) if delta.len() >= MIN_STREAMED_BYTES)
-            && runtime.rpc.find_call(Topic::Offer(self.region)).is_some_and(|call| call.is_awaiting_first_reply())
+            && runtime
+                .rpc
+                .find_call(Topic::Offer(self.region))
+                .is_some_and(|call| call.is_awaiting_first_reply())
     }
 
     /// Stores the `table` of a new draft.

@@ -198,7 +198,11 @@ impl FullPoll {
                 && is_expected(context, intake, *node)
                 && context.device.is_reachable(*node)
         };
-        self.shards.keys().copied().filter(|shard| context.get_mesh().get_zone_nodes(*shard).iter().any(is_lacking)).collect()
+        self.shards
+            .keys()
+            .copied()
+            .filter(|shard| context.get_mesh().get_zone_nodes(*shard).iter().any(is_lacking))
+            .collect()
     }
 
     /// Polls the devices of `shard` directly, since its site cannot sign or stays silent.
@@ -209,7 +213,8 @@ impl FullPoll {
 
     /// Leaves each withdrawn shard to its site again if a link has returned since, at `recovery_time`, and that site `can_sign`.
     pub fn restore_shards(&mut self, recovery_time: Instant, can_sign: impl Fn(ZoneId) -> bool) {
-        let restored = self.withdrawals.extract_if(.., |shard, time| *time < recovery_time && can_sign(*shard));
+        let restored =
+            self.withdrawals.extract_if(.., |shard, time| *time < recovery_time && can_sign(*shard));
         self.shards.extend(restored.map(|(shard, _)| (shard, ShardState::Polling)));
     }
 

@@ -349,7 +349,12 @@ impl RegionLeader {
         }
         let is_poll_repeated = self.poll_devices(runtime, batches);
         self.sender.inform_signers(runtime, &self.collector.intake.pool);
-        let progress = Progress { is_proposed, is_computing, is_poll_repeated, is_delivering: self.sender.is_delivering(runtime) };
+        let progress = Progress {
+            is_proposed,
+            is_computing,
+            is_poll_repeated,
+            is_delivering: self.sender.is_delivering(runtime),
+        };
         self.run_collector(runtime, batches, |collector, context, actions| {
             collector.advance_batch(context, progress, actions)
         });

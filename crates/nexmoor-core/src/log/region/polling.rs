@@ -134,7 +134,11 @@ impl RegionLeader {
         let close_time = self.collector.get_full_poll().filter(|poll| poll.count_shards() > 0)?.close_time?;
         let (now, previous) = (runtime.environment.now, self.repetition_time.max(close_time));
         let grace = get_shard_grace(&runtime.environment, self.transit_time.0);
-        let interval = if runtime.transport.get_recovery_time() > previous { grace } else { grace + (previous - close_time) };
+        let interval = if runtime.transport.get_recovery_time() > previous {
+            grace
+        } else {
+            grace + (previous - close_time)
+        };
         runtime.environment.poll_deadline(Timer::PollRepetition, previous + interval).then_some(())?;
         self.repetition_time = now;
         runtime.environment.request_pass();
@@ -157,7 +161,8 @@ impl RegionLeader {
     /// tests the routes to the other sites. Returns whether the poll is finished or has been repeated.
     pub(super) fn poll_devices(&mut self, runtime: &mut Runtime, batches: &Batches) -> bool {
         let (round, topic) = (self.collector.get_round(), Topic::Poll(self.region));
-        let id = self.run_collector(runtime, batches, |collector, context, _| collector.compute_poll_id(context));
+        let id =
+            self.run_collector(runtime, batches, |collector, context, _| collector.compute_poll_id(context));
         let (start, latest) =
             (self.collector.get_full_poll().map(|poll| poll.start), runtime.get_latest_proposal().clone());
         if start.is_some_and(|start| !runtime.environment.poll_deadline(Timer::FullPollStart, start)) {
@@ -193,7 +198,8 @@ impl RegionLeader {
         let complete = |item| OutboundRequest { policy, ..OutboundRequest::new(Audience::Each, nodes, item) };
         // The answers to a poll would bypass the collecting sites.
         let is_reminder = !has_missing && runtime.environment.mesh.get_region_shards(self.region).len() > 1;
-        let build_body = || if is_reminder { RequestBody::Missed { round } } else { RequestBody::Poll { round } };
+        let build_body =
+            || if is_reminder { RequestBody::Missed { round } } else { RequestBody::Poll { round } };
         let call = runtime.publish_request(topic, id, build_body, complete);
         // While records arrive, the others may be in a queue.
         if start.is_some() {

@@ -264,7 +264,9 @@ impl ShardCollector {
         let poll = self.poll.as_ref().map(|poll| (poll.round, poll.cycle));
         let passed = self.passed.get(&record.node).filter(|passed| passed.poll == poll && !needs_reply);
         let is_stale = passed_time.is_some_and(|time| context.now > time + context.redelivery_interval);
-        if (!is_redundant || is_stale) && passed.is_none_or(|passed| passed.signed.content.record_version != version) {
+        if (!is_redundant || is_stale)
+            && passed.is_none_or(|passed| passed.signed.content.record_version != version)
+        {
             self.insert_record(context.now, signed, is_urgent);
         }
         if needs_reply {
@@ -356,9 +358,14 @@ impl ShardCollector {
             .take_records(|pooled| versions.get(&pooled.record.node) == Some(&pooled.record.record_version))
         {
             let VerifiedRecord::Signed(signed) = record else { continue };
-            let earlier = self.passed.get(&signed.content.node).filter(|passed| passed.signed.content.record_version == signed.content.record_version);
-            let (first_time, is_repeated) = earlier.map_or((close_time, false), |passed| (passed.first_time, passed.is_repeated));
-            self.passed.insert(signed.content.node, Passed { signed, close_time, poll, first_time, is_repeated });
+            let earlier = self
+                .passed
+                .get(&signed.content.node)
+                .filter(|passed| passed.signed.content.record_version == signed.content.record_version);
+            let (first_time, is_repeated) =
+                earlier.map_or((close_time, false), |passed| (passed.first_time, passed.is_repeated));
+            self.passed
+                .insert(signed.content.node, Passed { signed, close_time, poll, first_time, is_repeated });
         }
         self.predicted = self.predicted.add_records(mesh, &chunk.batch.records);
         let item = chunk.pack_batch(mesh, &draft.reference, true);

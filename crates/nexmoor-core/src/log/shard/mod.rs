@@ -295,7 +295,10 @@ impl ShardMember {
     /// Sends each batch once to a storing member that has polled the shard beside the first, until that poll's round has an outcome.
     fn copy_batches(&mut self, runtime: &mut Runtime) -> Option<()> {
         let (unconfirmed, poll) = (self.collector.get_unconfirmed(), self.collector.get_poll()?);
-        (!unconfirmed.is_empty() && self.shown_round.0 < Some(poll.round) && poll.author != runtime.environment.node).then_some(())?;
+        (!unconfirmed.is_empty()
+            && self.shown_round.0 < Some(poll.round)
+            && poll.author != runtime.environment.node)
+            .then_some(())?;
         (runtime.select_leader(&list_parents(runtime, self.shard)) != Some(poll.author)).then_some(())?;
         let keys = unconfirmed.iter().map(|held| (held.chunk.digest, poll.author));
         let copied = core::mem::replace(&mut self.copied_batches, keys.collect());

@@ -382,8 +382,7 @@ fn the_distant_links_of_a_dead_leader_are_tested_at_once() {
 
 /// Where three predicted rounds exceed the deadline, the wait doubles without that limit.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
-fn known_issue_a_spent_budget_delays_the_last_round_of_a_long_mesh() {
+fn a_spent_budget_leaves_time_for_the_last_round_of_a_long_mesh() {
     // An input is early by chance if a round is about to start, so the calls end at two times.
     [140, 155].into_iter().for_each(assert_input_in_time_after_calls);
 }
