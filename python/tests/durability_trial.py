@@ -151,7 +151,7 @@ def main() -> None:
     commands = parser.add_subparsers(required=True)
     prepare, run, check = (commands.add_parser(name) for name in ("prepare", "run", "check"))
     for command in (prepare, run):
-        command.add_argument("binary", type=Path)
+        command.add_argument("binary")
         command.add_argument("directory", type=Path, help="the input files and the plan, which every machine needs")
     prepare.add_argument("--hosts", required=True, help="separated by commas")
     prepare.add_argument("--devices", type=int, default=400)
