@@ -30,13 +30,17 @@ MARKER_TOLERANCE_M3 = 1e-4
 
 def prepare_plan(arguments: argparse.Namespace) -> None:
     binary, directory, hosts = arguments.binary, arguments.directory, arguments.hosts.split(",")
-    subprocess.run([binary, "generate", "calm", f"--nodes={arguments.devices}", f"--out={directory}"], check=True)
+    subprocess.run(
+        [binary, "generate", "calm", f"--nodes={arguments.devices}", f"--out={directory}"], check=True
+    )
     rows = list(csv.DictReader((directory / "nodes.csv").read_text().splitlines()))
     with (directory / "nodes.csv").open("w") as file:
         writer = csv.DictWriter(file, [*rows[0], "address"])
         writer.writeheader()
         for index, row in enumerate(rows):
-            writer.writerow(row | {"address": f"{hosts[index * len(hosts) // len(rows)]}:{BASE_PORT + index}"})
+            writer.writerow(
+                row | {"address": f"{hosts[index * len(hosts) // len(rows)]}:{BASE_PORT + index}"}
+            )
     settings = [f"--set=period={PERIOD_S}s", f"--set=input_window={INPUT_WINDOW_S}s"]
     subprocess.run([binary, "plan", directory, f"--out={directory / 'plan'}", *settings], check=True)
 
@@ -52,7 +56,9 @@ class DeviceClient:
 
     def call_agent(self, path: str, body: object = None) -> tuple[int, dict[str, Any]]:
         content = None if body is None else json.dumps(body).encode()
-        request = Request(f"http://127.0.0.1:{self.port}{path}", content, {"Content-Type": "application/json"})
+        request = Request(
+            f"http://127.0.0.1:{self.port}{path}", content, {"Content-Type": "application/json"}
+        )
         try:
             with urlopen(request, timeout=2 * PERIOD_S) as response:
                 return response.status, json.load(response)
@@ -68,7 +74,12 @@ class DeviceClient:
         while True:
             time.sleep(PERIOD_S - time.time() % PERIOD_S + random.uniform(0, INPUT_WINDOW_S))
             marker = (time.time() - self.origin_s) * MARKER_M3_PER_S
-            reading = {"moisture": random.uniform(0.2, 0.4), "priority": 1, "min_m3": marker, "max_m3": marker}
+            reading = {
+                "moisture": random.uniform(0.2, 0.4),
+                "priority": 1,
+                "min_m3": marker,
+                "max_m3": marker,
+            }
             # Half of the clients wait for the acknowledgment, and the others only for the local write.
             timeout_s = random.choice([0, PERIOD_S - 2 * INPUT_WINDOW_S])
             status, _ = self.call_agent(f"/v1/input?timeout_s={timeout_s}", reading)
@@ -79,7 +90,9 @@ class DeviceClient:
         while True:
             status, grant = self.call_agent("/v1/claims?timeout_s=10", {"claim_id": uuid.uuid4().hex})
             if status == 200:
-                self.write_event("grant", cycle=grant["cycle"], round=grant["round"], marker=grant["allocated"])
+                self.write_event(
+                    "grant", cycle=grant["cycle"], round=grant["round"], marker=grant["allocated"]
+                )
                 _, mean = self.call_agent("/v1/binding/mean_moisture")
                 if mean.get("label") == "settled":
                     self.write_event("mean", round=mean["round"], value=mean["value"])
@@ -95,7 +108,11 @@ def run_host(arguments: argparse.Namespace) -> None:
         if host == arguments.host:
             data_directory = arguments.data_directory / name
             is_disk_new = not data_directory.exists()
-            options = [f"--data-directory={data_directory}", f"--api-address=127.0.0.1:{port}", "--log-level=warn"]
+            options = [
+                f"--data-directory={data_directory}",
+                f"--api-address=127.0.0.1:{port}",
+                "--log-level=warn",
+            ]
             subprocess.Popen([arguments.binary, "agent", directory / "plan" / "devices" / name, *options])
             client = DeviceClient(name, port, arguments.log, arguments.origin_unix_s)
             Thread(target=client.submit_readings, args=[is_disk_new]).start()
@@ -133,15 +150,27 @@ def check_logs(arguments: argparse.Namespace) -> None:
             rounds[event["cycle"]].add(event["round"])
         elif event["kind"] == "mean":
             means[event["round"]].add(event["value"])
-    violations = [text for device_events in by_device.values() for text in find_device_violations(device_events)]
-    violations += [f"cycle {key} has the binding rounds {values}" for key, values in rounds.items() if len(values) > 1]
+    violations = [
+        text for device_events in by_device.values() for text in find_device_violations(device_events)
+    ]
+    violations += [
+        f"cycle {key} has the binding rounds {values}" for key, values in rounds.items() if len(values) > 1
+    ]
     violations += [f"round {key} has the means {values}" for key, values in means.items() if len(values) > 1]
     grant_counts = Counter(event["cycle"] for event in events if event["kind"] == "grant")
     cycles = range(min(grant_counts), max(grant_counts) + 1)
     if grant_counts[cycles[-1]] < len(by_device):
-        violations.append(f"the last cycle reached only {grant_counts[cycles[-1]]} of {len(by_device)} devices")
+        violations.append(
+            f"the last cycle reached only {grant_counts[cycles[-1]]} of {len(by_device)} devices"
+        )
     print("grants in each cycle:", [grant_counts[cycle] for cycle in cycles])
-    print(dict(Counter(f"{event['kind']} {event.get('status', event.get('code', ''))}".strip() for event in events)))
+    print(
+        dict(
+            Counter(
+                f"{event['kind']} {event.get('status', event.get('code', ''))}".strip() for event in events
+            )
+        )
+    )
     print(*violations, f"violations: {len(violations)}", sep="\n")
     sys.exit(bool(violations))
 
@@ -152,13 +181,17 @@ def main() -> None:
     prepare, run, check = (commands.add_parser(name) for name in ("prepare", "run", "check"))
     for command in (prepare, run):
         command.add_argument("binary")
-        command.add_argument("directory", type=Path, help="the input files and the plan, which every machine needs")
+        command.add_argument(
+            "directory", type=Path, help="the input files and the plan, which every machine needs"
+        )
     prepare.add_argument("--hosts", required=True, help="separated by commas")
     prepare.add_argument("--devices", type=int, default=400)
     run.add_argument("--host", required=True)
     run.add_argument("--data-directory", type=Path, required=True)
     run.add_argument("--log", type=Path, required=True)
-    run.add_argument("--origin-unix-s", type=float, required=True, help="a recent time, the same in every run")
+    run.add_argument(
+        "--origin-unix-s", type=float, required=True, help="a recent time, the same in every run"
+    )
     check.add_argument("logs", type=Path, nargs="+")
     for command, function in ((prepare, prepare_plan), (run, run_host), (check, check_logs)):
         command.set_defaults(function=function)

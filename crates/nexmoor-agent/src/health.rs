@@ -8,7 +8,7 @@ use nexmoor_core::{Agent, Instant};
 use tracing::{info, warn};
 
 use crate::DeviceName;
-use crate::types::{Problem, StatusReport};
+use crate::types::{Problem, StatusReport, UpgradeReport};
 
 /// The least time between two checks. A check waits for the next pass of the event loop, and causes none.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -62,7 +62,10 @@ impl ProblemMonitor {
             .map(|problem| &problem.code)
             .filter(|code| describe_problem(code).is_some());
         let problems = BTreeSet::from_iter(codes).into_iter().cloned().collect();
-        agent.set_device_health(DeviceHealth { release: status.release, staged_release: None, problems });
+        let UpgradeReport { running, decided, staged } = status.upgrade;
+        let release = running.map_or(status.release.clone(), |id| format!("{} ({id})", status.release));
+        let staged_release = staged.or(decided).filter(|release| release.is_ready).map(|release| release.id);
+        agent.set_device_health(DeviceHealth { release, staged_release, problems });
         let mut ended = std::mem::take(&mut self.start_times);
         for Problem { code, neighbor, explanation, .. } in
             status.problems.into_iter().chain(status.mesh_problems)

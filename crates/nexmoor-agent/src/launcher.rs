@@ -37,15 +37,16 @@ pub(crate) fn replace_process(path: &Path) -> FileError {
 }
 
 /// Returns the executable of the activated release, unless this process runs it.
-pub(crate) fn find_activated_executable(options: &AgentOptions) -> Result<Option<PathBuf>, ServerError> {
-    let recovery_key = options.device_directory.read_identity()?.recovery_key;
-    let Ok(own_path) = std::env::current_exe() else { return Ok(None) };
+pub(crate) fn find_activated_executable(options: &AgentOptions) -> Option<PathBuf> {
+    // The start that follows reports an unreadable key file.
+    let recovery_key = options.device_directory.read_identity().ok()?.recovery_key;
+    let own_path = std::env::current_exe().ok()?;
     // The installed executable either reads the stored state or refuses to start, and then fetches the release again.
-    Ok(find_current_executable(&options.data_directory, &recovery_key, &own_path)
+    find_current_executable(&options.data_directory, &recovery_key, &own_path)
         .inspect_err(
             |error| tracing::error!(%error, "the activated release is damaged, so the installed one runs"),
         )
-        .unwrap_or_default())
+        .ok()?
 }
 
 /// Returns whether a running agent has started this process as its [`check_executable`].

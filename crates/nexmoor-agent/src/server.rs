@@ -232,7 +232,7 @@ pub fn run_agent(
     if launcher::is_check_requested() {
         return launcher::run_own_check(&options, registry, hooks);
     }
-    if let Some(path) = launcher::find_activated_executable(&options)? {
+    if let Some(path) = launcher::find_activated_executable(&options) {
         return Err(launcher::replace_process(&path).into());
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
