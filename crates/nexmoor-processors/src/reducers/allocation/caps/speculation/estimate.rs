@@ -1,6 +1,6 @@
 //! Estimates the price at which each group meets its cap, even outside the boxes. No result depends on an estimate.
 //!
-//! Beyond its box, a group's total above its minimums is continued as an exponential with the slope at the box's end.
+//! Beyond its box, a group's total above its minimums follows its profiles, or else an exponential with the slope at the box's end.
 
 use alloc::vec;
 use alloc::vec::Vec;
@@ -9,6 +9,7 @@ use nexmoor_core::Mesh;
 use nexmoor_core::metering::{Work, record_work};
 
 use super::guess::{CappedGuess, GroupPrices, Prediction};
+use super::profile::Profile;
 use crate::reducers::Ball;
 use crate::reducers::allocation::bracket::HIGHEST_PRICE;
 use crate::reducers::allocation::groups::{GroupTree, ROOT_GROUP};
@@ -17,10 +18,14 @@ use crate::reducers::allocation::speculation::{GroupTotal, GuessBox, Interval};
 /// The error of an extrapolated total, per unit of its change and of the square of its relative change. The third is per
 /// unit of its change, divided by the square root of the group's size.
 const EXTRAPOLATION_ERRORS: [f64; 3] = [0.05, 0.3, 2.0];
+/// The error of a total that follows profiles, per unit of its part above the minimums.
+const PROFILE_ERROR: f64 = 0.03;
 /// The least error of a total in a retry, per unit of its part above the minimums.
 const RETRY_MARGIN: f64 = 0.005;
 /// Any total may also err by the surplus of this many devices. That lists all devices of a small group.
 const MIN_DEVICE_ERROR: f64 = 2.0;
+/// The same in a retry that follows profiles.
+const PROFILE_DEVICE_ERROR: f64 = 0.7;
 /// Each retry multiplies the errors by this factor, since a further one costs more than a wider box.
 const RETRY_FACTOR: f64 = 1.7;
 /// The relative change of that part between two rounds, times the square root of the group's size.
@@ -33,6 +38,7 @@ const HALVING_COUNT: usize = 20;
 
 pub(super) struct Estimator<'a> {
     totals: &'a [GroupTotal],
+    profiles: &'a [Vec<Profile>],
     caps: &'a [f64],
     children: Vec<Vec<usize>>,
     /// The sum of each group's own minimums.
@@ -53,7 +59,7 @@ struct Estimate {
 }
 
 impl<'a> Estimator<'a> {
-    pub fn new(mesh: &Mesh, tree: &GroupTree, totals: &'a [GroupTotal], caps: &'a [f64]) -> Self {
+    pub fn new(mesh: &Mesh, tree: &GroupTree, (totals, profiles): (&'a [GroupTotal], &'a [Vec<Profile>]), caps: &'a [f64]) -> Self {
         let mut children = vec![Vec::new(); totals.len()];
         for (index, group) in tree.groups.iter().enumerate() {
             group.parent.into_iter().for_each(|parent| children[parent].push(index));
@@ -63,6 +69,7 @@ impl<'a> Estimator<'a> {
         mesh.get_nodes().for_each(|node| device_counts[tree.get_innermost_group(node)] += 1);
         let mut estimator = Self {
             totals,
+            profiles,
             caps,
             children,
             minimums: totals.iter().map(sum_minimums).collect(),
@@ -86,13 +93,19 @@ impl<'a> Estimator<'a> {
         [(total - self.minimums[group]).max(0.0), slope]
     }
 
-    /// Returns the total of `group` at `price`, under its children's caps. `noise` is relative to one device's surplus.
-    fn estimate_total(&self, group: usize, price: f64, noise: f64) -> Estimate {
-        let (GroupTotal { ends, reference_change, .. }, device_count) =
-            (&self.totals[group], self.device_counts[group]);
+    /// Returns the total of a group's own devices above their minimums at `price`, and the likely error of that.
+    fn estimate_surplus(&self, group: usize, price: f64) -> [f64; 2] {
+        let (GroupTotal { ends, reference_change, .. }, profiles) = (&self.totals[group], &self.profiles[group]);
         let nearest = price.min(ends[1]).max(ends[0]);
-        let ([known, slope], distance) = (self.compute_tangent(group, nearest), price - nearest);
-        let exponent = if known > 0.0 { slope * distance / known } else { 0.0 };
+        let [known, slope] = self.compute_tangent(group, nearest);
+        if !profiles.is_empty() {
+            let [surplus, at_nearest] = [price, nearest]
+                .map(|price| profiles.iter().map(|profile| profile.estimate_surplus(price)).sum::<f64>());
+            // The true reference moves the surplus in proportion to the devices above their minimums.
+            let change = reference_change * libm::sqrt(surplus / at_nearest.max(surplus).max(f64::MIN_POSITIVE));
+            return [(surplus + change).max(0.0), PROFILE_ERROR * surplus + change.abs() / 4.0];
+        }
+        let exponent = if known > 0.0 { slope * (price - nearest) / known } else { 0.0 };
         // Towards lower prices the slope grows by at most the devices that are still at their minimums.
         let surplus = known
             * if exponent > 0.0 {
@@ -102,11 +115,18 @@ impl<'a> Estimator<'a> {
             };
         let change = (surplus - known).abs() + reference_change.abs();
         let [linear, quadratic, sampling] = EXTRAPOLATION_ERRORS;
-        let root_count = libm::sqrt(device_count.max(1) as f64);
+        let root_count = libm::sqrt(self.device_counts[group].max(1) as f64);
         let relative_change = (change / known.max(surplus)).min(1.0);
-        let error = change * (linear + quadratic * relative_change + sampling / root_count)
-            + surplus * noise / root_count
-            + MIN_DEVICE_ERROR * self.mean_surplus * f64::from(device_count > 0);
+        [surplus, change * (linear + quadratic * relative_change + sampling / root_count)]
+    }
+
+    /// Returns the total of `group` at `price`, under its children's caps. `noise` is relative to one device's surplus.
+    fn estimate_total(&self, group: usize, price: f64, noise: f64) -> Estimate {
+        let ([surplus, error], device_count) = (self.estimate_surplus(group, price), self.device_counts[group]);
+        let device_error = if noise == 0.0 && !self.profiles[group].is_empty() { PROFILE_DEVICE_ERROR } else { MIN_DEVICE_ERROR };
+        let error = error
+            + surplus * noise / libm::sqrt(device_count.max(1) as f64)
+            + device_error * self.mean_surplus * f64::from(device_count > 0);
         let mut own = Estimate { total: self.minimums[group] + surplus, surplus, error };
         let (mut variance, mut bias) = (own.error * own.error, 0.0);
         for child in &self.children[group] {
@@ -115,7 +135,7 @@ impl<'a> Estimator<'a> {
             let error = estimate.error.min((cap - estimate.total + estimate.error).max(0.0));
             (own.total, own.surplus) =
                 (own.total + total, own.surplus + estimate.surplus - (estimate.total - total));
-            (variance, bias) = (variance + error * error, bias + linear * error);
+            (variance, bias) = (variance + error * error, bias + EXTRAPOLATION_ERRORS[0] * error);
         }
         Estimate { error: libm::sqrt(variance) + bias, ..own }
     }

@@ -5,6 +5,7 @@
 
 mod estimate;
 mod guess;
+mod profile;
 mod region;
 
 use alloc::collections::BTreeSet;
@@ -18,7 +19,7 @@ use nexmoor_core::{Mesh, ZoneId};
 
 use self::estimate::Estimator;
 use self::guess::{CappedGuess, Prediction};
-use self::region::build_curve;
+use self::region::{RegionSum, build_curve};
 use super::range::PriceRange;
 use super::solver::Solver;
 use super::{CappedAllocation, PriceTable, Solution};
@@ -89,12 +90,12 @@ impl CappedSpeculation {
     ) -> Option<(Conclusion, Option<Resolution>)> {
         let (tree, reference) = (&self.search.problem.tree, self.search.read_reference(&terms.common)?);
         let caps = self.allocation.read_caps(context).ok()?;
-        let Some((totals, boxes)) = self.add_regions(context, &terms.regions, reference) else {
+        let Some(RegionSum { totals, profiles, boxes }) = self.add_regions(context, &terms.regions, reference) else {
             let prediction = Prediction { reference: reference.get_value() as f32, ..Prediction::default() };
             let state: State = (Some(prediction), PriceTable::default());
             return Some((Conclusion { verdict: Verdict::Miss, state: state.to_payload() }, None));
         };
-        let estimator = Estimator::new(context.mesh, tree, &totals, &caps);
+        let estimator = Estimator::new(context.mesh, tree, (&totals, &profiles), &caps);
         let build_conclusion = |verdict, table| {
             let state: State = (estimator.predict_round(reference).filter(|_| !terms.is_retry), table);
             Conclusion { verdict, state: state.to_payload() }
@@ -151,7 +152,7 @@ impl Speculation for CappedSpeculation {
         self.search.merge_forecasts(context, forecasts)
     }
 
-    /// A forecast ignores the caps, so its price serves only a first round. That round misses, and predicts the groups.
+    /// A forecast ignores the caps, so its price serves only a first round. That round misses, and its profiles predict the groups.
     fn guess(
         &self,
         context: &Context<'_>,

@@ -8,13 +8,24 @@ use nexmoor_core::stage::{Context, Expansion, Member, Payload, PayloadValue};
 
 use super::CappedSpeculation;
 use super::guess::CappedGuess;
+use super::profile::Profile;
 use crate::reducers::Ball;
+use crate::reducers::allocation::BuiltInCost;
 use crate::reducers::allocation::caps::curve::{Curve, Hinge, IndexedCurve};
 use crate::reducers::allocation::caps::range::PriceRange;
 use crate::reducers::allocation::ramp::Ramp;
 use crate::reducers::allocation::speculation::{
     GroupTotal, GuessBox, ListedDevice, RegionTotal, record_devices,
 };
+
+/// What all regions have sent.
+pub(super) struct RegionSum {
+    /// By group.
+    pub totals: Vec<GroupTotal>,
+    pub profiles: Vec<Vec<Profile>>,
+    /// By region.
+    pub boxes: Vec<Vec<GuessBox>>,
+}
 
 /// Returns the curve of `total`, whose boxes must overlap. Its minimum is a lower bound.
 pub(super) fn build_curve(total: &GroupTotal) -> IndexedCurve {
@@ -59,22 +70,33 @@ impl CappedSpeculation {
         let (total, expansion) = RegionTotal::from_devices(&self.search, &boxes, 0, &devices)?;
         // A box of one price above 0 only gathers tangents, so the stages that read this one would waste their bytes.
         let can_hit = boxes.iter().any(|guess| guess.price.radius > 0.0 || guess.price.center == 0.0);
-        Some((total.encode_payload()?, can_hit.then_some(expansion)))
+        let build_profile = |index: usize| {
+            let members = devices.iter().flatten().filter(|(_, other)| *other == index);
+            let reference = boxes[index].reference.center.into();
+            let ramps = members.filter_map(|(operands, _)| self.search.build_ramp(operands, reference));
+            Profile::from_ramps(&Vec::from_iter(ramps))
+        };
+        let has_profiles = !can_hit && self.search.cost == BuiltInCost::Quadratic;
+        let profiles = Vec::from_iter((0..groups.len()).filter(|_| has_profiles).map(build_profile));
+        Some(((profiles, total.encode_payload()?.bytes).to_payload(), can_hit.then_some(expansion)))
     }
 
-    /// Returns each group's total and each region's boxes, unless a region has no valid reduction or two boxes are disjoint.
+    /// Returns `None` if a region has no valid reduction or two boxes are disjoint.
     pub(super) fn add_regions(
         &self,
         context: &Context<'_>,
         regions: &[Option<(&Payload, &Payload)>],
         reference: Ball,
-    ) -> Option<(Vec<GroupTotal>, Vec<Vec<GuessBox>>)> {
+    ) -> Option<RegionSum> {
         let (search, mut all_boxes) = (&self.search, Vec::new());
         let mut totals = vec![GroupTotal::new(reference); search.problem.tree.groups.len()];
+        let mut profiles = vec![Vec::new(); totals.len()];
         for (zone, payloads) in context.mesh.get_regions().iter().zip(regions) {
             let ((guess, region), nodes) = ((*payloads)?, context.mesh.get_zone_nodes(*zone));
             let (groups, boxes) = self.list_boxes(context, guess, *zone)?;
-            let region = RegionTotal::decode_payload(region, groups.len())?;
+            let (own_profiles, bytes) = <(Vec<Profile>, Vec<u8>)>::from_payload(region).ok()?;
+            groups.iter().zip(own_profiles).for_each(|(group, profile)| profiles[*group].push(profile));
+            let region = RegionTotal::decode_payload(&Payload { reals: Vec::new(), bytes }, groups.len())?;
             for ((group, guess), line) in groups.iter().zip(&boxes).zip(&region.lines) {
                 totals[*group].add_line(search, line, guess, nodes.len())?;
             }
@@ -86,6 +108,6 @@ impl CappedSpeculation {
             }
             all_boxes.push(boxes);
         }
-        totals.iter().all(|total| total.ends[0] <= total.ends[1]).then_some((totals, all_boxes))
+        totals.iter().all(|total| total.ends[0] <= total.ends[1]).then_some(RegionSum { totals, profiles, boxes: all_boxes })
     }
 }
