@@ -173,7 +173,11 @@ impl Links {
         priority: Priority,
         message: Arc<[u8]>,
     ) {
-        if let Some(peer) = self.peers.get_mut(peer).filter(|_| message.len() <= MAX_MESSAGE_BYTES) {
+        let (index, class) = (peer, scheduler::Class::from(priority));
+        if let Some(peer) = self.peers.get_mut(index).filter(|_| message.len() <= MAX_MESSAGE_BYTES) {
+            if !class.is_in_set(peer.outbox.get_ready_classes()) {
+                self.scheduler.append_turn(class, index);
+            }
             peer.outbox.insert_message(now, key, priority, message, peer.estimator.get_round_trip_time());
         }
         while self.get_pending_bytes() > MAX_PENDING_BYTES
