@@ -20,6 +20,9 @@ use crate::{NodeId, ZoneId};
 /// A region forecasts as soon as it holds the readings of one in this many devices of each shard.
 const MIN_SAMPLE_DIVISOR: usize = 8;
 
+/// A shard with readings of this share of its devices after the window is taken to be complete.
+const COLLECTED_PERCENT: usize = 85;
+
 /// The guess that a proposer has sent for a cycle.
 pub(crate) struct ReceivedGuess {
     pub cycle: u64,
@@ -99,6 +102,13 @@ fn find_current_values<'a>(environment: &Environment, record: Option<&'a Record>
     reading.values.as_deref().filter(|_| is_current(environment, reading))
 }
 
+/// Returns whether the window has ended and so many readings of `shard` have arrived that its other devices are likely silent.
+fn is_collected<'a>(runtime: &Runtime, shard: ZoneId, find_record: impl Fn(NodeId) -> Option<&'a Record>) -> bool {
+    let (environment, nodes) = (&runtime.environment, runtime.environment.mesh.get_zone_nodes(shard));
+    let readings = nodes.iter().filter_map(|node| find_current_values(environment, find_record(*node)));
+    !environment.get_cycle_position().is_in_window && readings.count() * 100 >= nodes.len() * COLLECTED_PERCENT
+}
+
 /// Returns the forecast of `region` from its decided table and the records that `find_record` returns.
 fn forecast_region<'a>(
     runtime: &Runtime,
@@ -117,7 +127,8 @@ fn forecast_region<'a>(
                 table.get_entry(mesh, node).input.as_ref().and_then(|input| input.values.as_deref());
             (node, decided, find_current_values(environment, find_record(node)))
         });
-        compute_forecast(environment, inputs)
+        let is_open = !is_collected(runtime, *shard, &find_record);
+        compute_forecast(environment, inputs.filter(|(_, decided, current)| is_open || decided.or(*current).is_some()))
     };
     let forecasts = Vec::from_iter(mesh.get_region_shards(region).iter().map(forecast_shard));
     Some(merge_forecasts(environment, &Vec::from_iter(&forecasts)))
@@ -206,7 +217,7 @@ impl Forecaster {
             (runtime.environment.get_cycle_position(), compute_early_lead(&runtime.environment));
         poll_offset(&mut runtime.environment, Timer::Forecast, position.window - lead).then_some(())?;
         let region_end = if needs_forecast(runtime) {
-            position.window - lead / 10
+            position.window + lead / 3
         } else {
             position.window - lead * 2 / 5
         };
@@ -219,10 +230,15 @@ impl Forecaster {
                 shard == region
                     || nodes.iter().filter(has_reading).count() * MIN_SAMPLE_DIVISOR >= nodes.len()
             };
+            // Without earlier inputs, a sample of half the readings lists a fifth of the devices in the summaries.
+            let is_sampled = |shard: &ZoneId| match needs_forecast(runtime) {
+                true => is_collected(runtime, *shard, |node| find_record(*region, node)),
+                false => has_sample(shard),
+            };
             if !self.exchange.sent_zones.contains(region)
                 && position.elapsed < position.window + lead
                 && runtime.find_rank(&sites.list_members()) == Some(0)
-                && (mesh.get_region_shards(*region).iter().all(has_sample)
+                && (mesh.get_region_shards(*region).iter().all(is_sampled)
                     || poll_offset(&mut runtime.environment, Timer::Forecast, region_end))
                 && let Some(forecast) = forecast_region(runtime, *region, |node| find_record(*region, node))
             {
