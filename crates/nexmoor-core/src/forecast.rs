@@ -103,10 +103,15 @@ fn find_current_values<'a>(environment: &Environment, record: Option<&'a Record>
 }
 
 /// Returns whether the window has ended and so many readings of `shard` have arrived that its other devices are likely silent.
-fn is_collected<'a>(runtime: &Runtime, shard: ZoneId, find_record: impl Fn(NodeId) -> Option<&'a Record>) -> bool {
+fn is_collected<'a>(
+    runtime: &Runtime,
+    shard: ZoneId,
+    find_record: impl Fn(NodeId) -> Option<&'a Record>,
+) -> bool {
     let (environment, nodes) = (&runtime.environment, runtime.environment.mesh.get_zone_nodes(shard));
     let readings = nodes.iter().filter_map(|node| find_current_values(environment, find_record(*node)));
-    !environment.get_cycle_position().is_in_window && readings.count() * 100 >= nodes.len() * COLLECTED_PERCENT
+    !environment.get_cycle_position().is_in_window
+        && readings.count() * 100 >= nodes.len() * COLLECTED_PERCENT
 }
 
 /// Returns the forecast of `region` from its decided table and the records that `find_record` returns.
@@ -128,7 +133,10 @@ fn forecast_region<'a>(
             (node, decided, find_current_values(environment, find_record(node)))
         });
         let is_open = !is_collected(runtime, *shard, &find_record);
-        compute_forecast(environment, inputs.filter(|(_, decided, current)| is_open || decided.or(*current).is_some()))
+        compute_forecast(
+            environment,
+            inputs.filter(|(_, decided, current)| is_open || decided.or(*current).is_some()),
+        )
     };
     let forecasts = Vec::from_iter(mesh.get_region_shards(region).iter().map(forecast_shard));
     Some(merge_forecasts(environment, &Vec::from_iter(&forecasts)))
@@ -216,11 +224,8 @@ impl Forecaster {
         let (position, lead) =
             (runtime.environment.get_cycle_position(), compute_early_lead(&runtime.environment));
         poll_offset(&mut runtime.environment, Timer::Forecast, position.window - lead).then_some(())?;
-        let region_end = if needs_forecast(runtime) {
-            position.window + lead / 3
-        } else {
-            position.window - lead * 2 / 5
-        };
+        let region_end =
+            if needs_forecast(runtime) { position.window + lead / 3 } else { position.window - lead * 2 / 5 };
         for (region, sites) in mesh.get_regions().iter().zip(&configuration.regions) {
             let has_sample = |shard: &ZoneId| {
                 let nodes = mesh.get_zone_nodes(*shard);

@@ -153,6 +153,8 @@ pub enum Timer {
     RegionStall,
     /// A site releases the outcome of an incomplete round.
     PartialRelease,
+    /// The council has usually voted, so a site sends the parts whose routes cross it.
+    CouncilVote,
     /// A site may answer the next fetches of an outcome.
     FetchRelease,
     /// The host of a shard's unit drops a task that has not been repeated.

@@ -60,9 +60,10 @@ pub(crate) fn order_voters(runtime: &Runtime) -> Threshold {
     let nodes = PathSearch::from_source(&environment.mesh, environment.node).map(|(node, _)| node);
     let nearest = Vec::from_iter(nodes.filter(|node| council.contains(*node)).take(council.members.len()));
     let mut threshold = Threshold::for_quorum(council);
-    threshold
-        .members
-        .sort_by_key(|member| nearest.iter().position(|node| node == member).unwrap_or(usize::MAX));
+    threshold.members.sort_by_key(|member| {
+        let rank = nearest.iter().position(|node| node == member).unwrap_or(usize::MAX);
+        (runtime.transport.forwarder.router.is_suspect(*member), rank)
+    });
     threshold
 }
 

@@ -141,6 +141,8 @@ impl Statement for Outcome {
 pub struct OutcomePiece {
     /// If set, the recipient passes the piece on to the devices of this zone, whose records it collects.
     pub relayed_zone: Option<ZoneId>,
+    /// The devices of that zone that the round excludes. They are neither targets nor relays, and ask their neighbors.
+    pub excluded: NodeSet,
     /// The outcome.
     pub outcome: Option<Arc<Outcome>>,
     /// [`Outcome::get_stage_progress`], and the signatures.

@@ -15,7 +15,8 @@ use crate::pipeline::computation::Computation;
 use crate::rpc::Topic;
 use crate::runtime::Runtime;
 use crate::timer::Timer;
-use crate::transport::Audience;
+use crate::topology::PathChoice;
+use crate::transport::{Audience, Delivery};
 use crate::wire::{
     Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, Progress,
     RequestBody, Signatures, Statement, Threshold, Vote,
@@ -30,6 +31,9 @@ struct Part {
     recipients: Vec<NodeId>,
     /// The members that can relay it, in order.
     relays: Vec<NodeId>,
+    /// Whether its route or its zone has a member of the council. It then waits for the usual end of the vote, since their
+    /// frames would collide.
+    crosses_council: bool,
     /// The relay that has got it, when, and whether that has got the signatures too.
     sent: Option<(Option<NodeId>, Instant, bool)>,
 }
@@ -46,6 +50,8 @@ impl Part {
         // A device keeps an outcome without signatures for three local timeouts.
         let is_held =
             sent.is_some_and(|(_, time, _)| now < time + runtime.environment.timing.get_local_timeout() * 2);
+        let is_excluded =
+            |node: &NodeId| relay.is_some() && self.outcome.header.membership.excluded.contains(*node);
         let item = match signatures {
             Some(signatures) if relay.is_none() && !is_held => Item::Outcome(Arc::new(Certificate {
                 content: self.abridged.clone(),
@@ -53,6 +59,7 @@ impl Part {
             })),
             _ => Item::OutcomePiece(OutcomePiece {
                 relayed_zone: relay.map(|_| self.outcome.part.zone),
+                excluded: self.recipients.iter().copied().filter(is_excluded).collect(),
                 outcome: (!is_held).then(|| Arc::new(self.abridged.clone())),
                 signatures: signatures.map(|signatures| {
                     let vote =
@@ -112,12 +119,13 @@ fn poll_due_release(environment: &mut Environment, computation: &Computation, re
 
 /// Returns the draft for `selection`, which is `None` inside if that selects no device.
 fn build_draft(
-    environment: &Environment,
+    Runtime { environment, transport, .. }: &mut Runtime,
     computation: &mut Computation,
     leadership: &Leadership<'_>,
     selection: &Recipients,
 ) -> Option<Option<Draft>> {
-    let (mesh, region) = (&*environment.mesh, leadership.region);
+    let (environment, region) = (&*environment, leadership.region);
+    let mesh = &*environment.mesh;
     let (nodes, table) = (mesh.get_zone_nodes(region), &computation.regions.get(&region)?.table);
     let recipients = BTreeSet::from_iter(nodes.iter().copied().filter(|node| match selection {
         Recipients::All => true,
@@ -147,7 +155,12 @@ fn build_draft(
         let site = computation.configuration.collecting_sites.get(&mesh.get_node_shard(recipients[0]));
         let relays =
             site.filter(|_| scope.cells.is_none()).map_or_else(Vec::new, |site| site.members.clone());
-        Part { outcome, abridged, recipients, relays, sent: None }
+        let leader = relays.first().copied();
+        let route =
+            transport.plan_route(environment, leader.as_slice(), Delivery::Paths(PathChoice::Proven), false);
+        let mut nodes = route.get_hops()[1..].iter().map(|hop| &hop.node).chain(&recipients);
+        let crosses_council = nodes.any(|node| computation.configuration.council.contains(*node));
+        Part { outcome, abridged, recipients, relays, crosses_council, sent: None }
     };
     Some(Some(Draft { parts: outcomes.into_iter().map(build_part).collect(), scope }))
 }
@@ -244,7 +257,7 @@ impl Release {
             Action::Idle => {}
             Action::Wait(time) => _ = runtime.environment.poll_deadline(Timer::FetchRelease, time),
             Action::Build(selection) => {
-                if let Some(draft) = build_draft(&runtime.environment, computation, leadership, &selection) {
+                if let Some(draft) = build_draft(runtime, computation, leadership, &selection) {
                     self.releaser.handle_event(&context, Event::Built(selection, draft));
                     runtime.environment.request_pass();
                 }
@@ -253,7 +266,11 @@ impl Release {
         let signatures = match self.releaser.get_state() {
             State::Idle => None,
             State::AwaitingDecision(draft) => {
-                draft.content.parts.iter_mut().for_each(|part| part.send_part(runtime, None));
+                let vote_end = computation.arrival + timing.get_timeout(0) / 2;
+                let is_vote_overdue = runtime.environment.poll_deadline(Timer::CouncilVote, vote_end);
+                let parts =
+                    draft.content.parts.iter_mut().filter(|part| is_vote_overdue || !part.crosses_council);
+                parts.for_each(|part| part.send_part(runtime, None));
                 None
             }
             State::Certifying(draft) => {

@@ -144,8 +144,14 @@ impl Turns {
                 let serial = since.0.wrapping_add(probe_count.into());
                 let is_overdue =
                     probe_count > 0 && core::mem::replace(&mut self.reminder_serial, serial) != serial;
-                actions
-                    .extend((rank == 1 || probe_count > 0).then_some(Action::ProbeEarlierProposers(serial)));
+                // A probe that followed each step at once would collide with the votes of the next one.
+                let is_watching = rank == 1
+                    && (self.step_times == [None; 4]
+                        || environment
+                            .poll_deadline(Timer::ProposerProbe, since + timing.get_timeout(0) / 2));
+                actions.extend(
+                    (is_watching || probe_count > 0).then_some(Action::ProbeEarlierProposers(serial)),
+                );
                 actions.extend((is_overdue && turn != rank).then_some(Action::RemindFirstProposer));
                 // A proposer that has sent nothing across a partition finds out before its turn.
                 actions.extend((turn > 0 && turn + 1 == rank).then_some(Action::ProbeCouncil(since.0)));

@@ -13,7 +13,11 @@ use crate::reducers::allocation::problem::Operands;
 use crate::reducers::allocation::ramp::Ramp;
 
 impl BreakpointSearch {
-    pub(in crate::reducers::allocation) fn build_ramp(&self, operands: &Operands, reference: Ball) -> Option<Ramp> {
+    pub(in crate::reducers::allocation) fn build_ramp(
+        &self,
+        operands: &Operands,
+        reference: Ball,
+    ) -> Option<Ramp> {
         self.cost.build_ramp(&self.problem.build_claim(operands, reference)).ok()
     }
 

@@ -59,7 +59,12 @@ struct Estimate {
 }
 
 impl<'a> Estimator<'a> {
-    pub fn new(mesh: &Mesh, tree: &GroupTree, (totals, profiles): (&'a [GroupTotal], &'a [Vec<Profile>]), caps: &'a [f64]) -> Self {
+    pub fn new(
+        mesh: &Mesh,
+        tree: &GroupTree,
+        (totals, profiles): (&'a [GroupTotal], &'a [Vec<Profile>]),
+        caps: &'a [f64],
+    ) -> Self {
         let mut children = vec![Vec::new(); totals.len()];
         for (index, group) in tree.groups.iter().enumerate() {
             group.parent.into_iter().for_each(|parent| children[parent].push(index));
@@ -95,14 +100,16 @@ impl<'a> Estimator<'a> {
 
     /// Returns the total of a group's own devices above their minimums at `price`, and the likely error of that.
     fn estimate_surplus(&self, group: usize, price: f64) -> [f64; 2] {
-        let (GroupTotal { ends, reference_change, .. }, profiles) = (&self.totals[group], &self.profiles[group]);
+        let (GroupTotal { ends, reference_change, .. }, profiles) =
+            (&self.totals[group], &self.profiles[group]);
         let nearest = price.min(ends[1]).max(ends[0]);
         let [known, slope] = self.compute_tangent(group, nearest);
         if !profiles.is_empty() {
             let [surplus, at_nearest] = [price, nearest]
                 .map(|price| profiles.iter().map(|profile| profile.estimate_surplus(price)).sum::<f64>());
             // The true reference moves the surplus in proportion to the devices above their minimums.
-            let change = reference_change * libm::sqrt(surplus / at_nearest.max(surplus).max(f64::MIN_POSITIVE));
+            let change =
+                reference_change * libm::sqrt(surplus / at_nearest.max(surplus).max(f64::MIN_POSITIVE));
             return [(surplus + change).max(0.0), PROFILE_ERROR * surplus + change.abs() / 4.0];
         }
         let exponent = if known > 0.0 { slope * (price - nearest) / known } else { 0.0 };
@@ -122,8 +129,13 @@ impl<'a> Estimator<'a> {
 
     /// Returns the total of `group` at `price`, under its children's caps. `noise` is relative to one device's surplus.
     fn estimate_total(&self, group: usize, price: f64, noise: f64) -> Estimate {
-        let ([surplus, error], device_count) = (self.estimate_surplus(group, price), self.device_counts[group]);
-        let device_error = if noise == 0.0 && !self.profiles[group].is_empty() { PROFILE_DEVICE_ERROR } else { MIN_DEVICE_ERROR };
+        let ([surplus, error], device_count) =
+            (self.estimate_surplus(group, price), self.device_counts[group]);
+        let device_error = if noise == 0.0 && !self.profiles[group].is_empty() {
+            PROFILE_DEVICE_ERROR
+        } else {
+            MIN_DEVICE_ERROR
+        };
         let error = error
             + surplus * noise / libm::sqrt(device_count.max(1) as f64)
             + device_error * self.mean_surplus * f64::from(device_count > 0);

@@ -90,7 +90,9 @@ impl CappedSpeculation {
     ) -> Option<(Conclusion, Option<Resolution>)> {
         let (tree, reference) = (&self.search.problem.tree, self.search.read_reference(&terms.common)?);
         let caps = self.allocation.read_caps(context).ok()?;
-        let Some(RegionSum { totals, profiles, boxes }) = self.add_regions(context, &terms.regions, reference) else {
+        let Some(RegionSum { totals, profiles, boxes }) =
+            self.add_regions(context, &terms.regions, reference)
+        else {
             let prediction = Prediction { reference: reference.get_value() as f32, ..Prediction::default() };
             let state: State = (Some(prediction), PriceTable::default());
             return Some((Conclusion { verdict: Verdict::Miss, state: state.to_payload() }, None));

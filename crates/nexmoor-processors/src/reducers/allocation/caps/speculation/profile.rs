@@ -31,11 +31,14 @@ impl Profile {
     pub fn from_ramps(ramps: &[Ramp]) -> Self {
         record_work(Work::FloatOperation, 5 * KNOT_COUNT * HALVING_COUNT * ramps.len());
         let lines = Vec::from_iter(
-            ramps.iter().map(|ramp| [ramp.intercept, ramp.slope, ramp.lower, ramp.upper].map(Ball::get_value)),
+            ramps
+                .iter()
+                .map(|ramp| [ramp.intercept, ramp.slope, ramp.lower, ramp.upper].map(Ball::get_value)),
         );
         let compute_surplus = |price: f64| -> f64 {
-            let surpluses =
-                lines.iter().map(|[intercept, slope, lower, upper]| (intercept + slope * price).min(*upper) - lower);
+            let surpluses = lines
+                .iter()
+                .map(|[intercept, slope, lower, upper]| (intercept + slope * price).min(*upper) - lower);
             surpluses.map(|surplus| surplus.max(0.0)).sum()
         };
         let ends = lines.iter().map(|[intercept, slope, lower, _]| (lower - intercept) / slope);
@@ -67,8 +70,10 @@ impl Profile {
         }
         let position = price / f64::from(self.price_step);
         let index = self.knots.partition_point(|knot| f64::from(*knot) <= position).min(KNOT_COUNT - 1);
-        let [low, high] = [index.checked_sub(1).map_or(0, |index| self.knots[index]), self.knots[index]].map(f64::from);
-        f64::from(self.surplus) * libm::pow(KNOT_RATIO, index as f64 + (position - low) / (high - low).max(1.0))
+        let [low, high] =
+            [index.checked_sub(1).map_or(0, |index| self.knots[index]), self.knots[index]].map(f64::from);
+        f64::from(self.surplus)
+            * libm::pow(KNOT_RATIO, index as f64 + (position - low) / (high - low).max(1.0))
     }
 }
 
@@ -87,7 +92,8 @@ mod tests {
         let ramps = Vec::from_iter((0..60).map(create_ramp));
         let profile = Profile::from_ramps(&ramps);
         for price in (0..100).map(|index| f64::from(index) / 10.0) {
-            let surplus: f64 = ramps.iter().map(|ramp| ramp.compute_share(price.into()).get_value() - 0.5).sum();
+            let surplus: f64 =
+                ramps.iter().map(|ramp| ramp.compute_share(price.into()).get_value() - 0.5).sum();
             assert!((profile.estimate_surplus(price) / surplus - 1.0).abs() < 0.02, "price {price}");
         }
         assert_eq!(Profile::from_ramps(&[]).estimate_surplus(1.0), 0.0);

@@ -108,6 +108,10 @@ impl CappedSpeculation {
             }
             all_boxes.push(boxes);
         }
-        totals.iter().all(|total| total.ends[0] <= total.ends[1]).then_some(RegionSum { totals, profiles, boxes: all_boxes })
+        totals.iter().all(|total| total.ends[0] <= total.ends[1]).then_some(RegionSum {
+            totals,
+            profiles,
+            boxes: all_boxes,
+        })
     }
 }
