@@ -153,7 +153,7 @@ pub enum Timer {
     RegionStall,
     /// A site releases the outcome of an incomplete round.
     PartialRelease,
-    /// The council has usually voted, so a site sends the parts whose routes cross it.
+    /// The council has usually voted, so what would collide with its votes may leave: a probe, or parts of an outcome.
     CouncilVote,
     /// A site may answer the next fetches of an outcome.
     FetchRelease,

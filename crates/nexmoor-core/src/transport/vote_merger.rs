@@ -76,7 +76,7 @@ impl VoteMerger {
         let timing = environment.timing;
         let wait = SIGNING_TIME
             + timing.get_vote_delay()
-            + timing.add_contention(timing.get_hop_time(route.get_height() + 1));
+            + timing.add_contention(timing.get_hop_time(2 * route.get_height() + 2));
         self.ballot = Some(Ballot {
             statement: signed.content.statement,
             path,

@@ -147,8 +147,7 @@ impl Turns {
                 // A probe that followed each step at once would collide with the votes of the next one.
                 let is_watching = rank == 1
                     && (self.step_times == [None; 4]
-                        || environment
-                            .poll_deadline(Timer::ProposerProbe, since + timing.get_timeout(0) / 2));
+                        || environment.poll_deadline(Timer::CouncilVote, since + timing.get_timeout(0)));
                 actions.extend(
                     (is_watching || probe_count > 0).then_some(Action::ProbeEarlierProposers(serial)),
                 );
