@@ -69,6 +69,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is a linear system solved? | [direct-solver](decisions/direct-solver.md), [jacobi](decisions/jacobi.md), [block-jacobi](decisions/block-jacobi.md) |
 | Which solver is the default? | [linear-auto](decisions/linear-auto.md) |
 | When is a matrix singular? | [singular-within-precision](decisions/singular-within-precision.md) |
+| Where is the state between cycles? | [state-between-cycles](decisions/state-between-cycles.md) |
 | Which device holds a row? | [wells](decisions/wells.md) |
 
 ## The agent and the operator

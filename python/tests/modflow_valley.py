@@ -24,6 +24,8 @@ class Valley:
     has_xt3d: bool = False
     has_vertex_grid: bool = False
     is_transient: bool = False
+    #: The length of the transient stress period in seconds, and its number of time steps.
+    transient_period: tuple = (90 * 86400, 3)
     layer_count: int = 1
     length_unit: tuple = ("meters", 1.0)
     time_unit: tuple = ("seconds", 1.0)
@@ -87,7 +89,8 @@ class Valley:
     def write_model(self, directory, allocations_m3=REFERENCE_M3):
         meter, second = 1 / self.length_unit[1], 1 / self.time_unit[1]
         simulation = flopy.mf6.MFSimulation(sim_ws=directory, verbosity_level=0)
-        periods = [(1.0, 2, 1.0), *([(90 * 86400 * second, 3, 1.0)] if self.is_transient else [])]
+        length_s, step_count = self.transient_period
+        periods = [(1.0, 2, 1.0), *([(length_s * second, step_count, 1.0)] if self.is_transient else [])]
         flopy.mf6.ModflowTdis(simulation, time_units=self.time_unit[0], nper=len(periods), perioddata=periods)
         flopy.mf6.ModflowIms(
             simulation,
@@ -103,9 +106,16 @@ class Valley:
         anisotropy = {"xt3doptions": True, "k22": conductivity / 3, "angle1": 30} if self.has_xt3d else {}
         flopy.mf6.ModflowGwfnpf(model, icelltype=int(not self.is_confined), k=conductivity, **anisotropy)
         if self.is_transient:
-            flopy.mf6.ModflowGwfsto(model, ss=1e-4 / meter, steady_state={0: True}, transient={1: True})
+            flopy.mf6.ModflowGwfsto(
+                model,
+                ss=1e-4 / meter,
+                sy=0.01,
+                iconvert=int(not self.is_confined),
+                steady_state={0: True},
+                transient={1: True},
+            )
         self.add_boundaries(model, allocations_m3)
-        flopy.mf6.ModflowGwfoc(model, head_filerecord="model.hds", saverecord=[("head", "first")])
+        flopy.mf6.ModflowGwfoc(model, head_filerecord="model.hds", saverecord=[("head", "all")])
         simulation.set_all_data_external(external_data_folder="arrays")
         simulation.write_simulation(silent=True)
         return model
@@ -122,4 +132,6 @@ class Valley:
         """Returns the heads of the mf6 program after the first time step of the last stress period."""
         model = self.write_model(directory, allocations_m3)
         assert model.simulation.run_simulation(silent=True)[0]
-        return self.length_unit[1] * model.output.head().get_data().reshape(model.modelgrid.shape)
+        return self.length_unit[1] * model.output.head().get_data(
+            kstpkper=(0, int(self.is_transient))
+        ).reshape(model.modelgrid.shape)

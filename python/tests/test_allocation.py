@@ -21,6 +21,7 @@ def test_caps_change_like_the_quota_and_an_infeasible_cap_names_its_device():
     networkx.set_node_attributes(graph, {0: "Mill", 1: "Mill", 2: "Ford", 3: "-"}, "farm")
     networkx.set_node_attributes(graph, dict.fromkeys([0, 1, 2], "North") | {3: "-"}, "canal")
     settings = {"input_window": "0s", "min_round_interval": "50ms", "rounds_per_device": 1000}
+    settings["allocation.on_shortage"] = "infeasible"
     deployment = nexmoor.Deployment.from_irrigation(graph, numpy.eye(4), [20] * 4, settings=settings)
     caps = {"caps.csv": b"group_by,group,cap_m3\nfarm,Mill,4\nfarm,Ford,none\ncanal,North,9\n"}
     reading = {"moisture": 0.25, "priority": 1, "min_m3": 0, "max_m3": 20}

@@ -7,6 +7,7 @@ from pathlib import Path
 import flopy
 import numpy
 import pytest
+from conftest import FAST_SETTINGS
 from modflow_valley import DEVICE_CELLS, GRAPH, REFERENCE_M3, ROW_COUNT, Valley
 
 import nexmoor
@@ -382,3 +383,66 @@ def test_the_ranges_end_at_the_levels_of_streams_lakes_seepage_and_reduced_wells
     limits = [(stream, 1), (lake, 1), (seep, 1), (town_well, 0)]
     actual = [aquifer.valid_heads_m[aquifer.cells.index(cell), side] - heads_m[cell] for cell, side in limits]
     assert actual == pytest.approx([1, 2, 3, -1.5], abs=1e-4)
+
+
+def list_modflow_steps_m(valley, directory, aquifer, allocations_m3):
+    """Returns the mf6 program's head at each row of `aquifer`, after each time step of the transient stress period."""
+    model = valley.write_model(directory, allocations_m3)
+    assert model.simulation.run_simulation(silent=True)[0]
+    steps = model.output.head().get_alldata()[-valley.transient_period[1] :]
+    return valley.length_unit[1] * numpy.array([[heads[cell] for cell in aquifer.cells] for heads in steps])
+
+
+@pytest.mark.parametrize(
+    ("valley", "max_error_m"),
+    [
+        (Valley(layer_count=2, length_unit=("feet", 0.3048), time_unit=("days", 86400.0)), 1e-5),
+        (Valley(is_confined=False), 1e-3),
+    ],
+)
+def test_a_transient_import_follows_modflow_over_a_day(tmp_path, valley, max_error_m):
+    valley = replace(valley, is_transient=True, transient_period=(86400, 288))
+    aquifer, heads_m = import_valley(valley, tmp_path, transient=True), None
+    expected = list_modflow_steps_m(valley, tmp_path / "reference", aquifer, ALLOCATIONS_M3)
+    assert abs(expected[-1] - aquifer.initial_heads_m).max() > 0.1
+    for step in expected:
+        heads_m = aquifer.compute_heads_m(ALLOCATIONS_M3, heads_m)
+        assert abs(heads_m - step).max() < max_error_m
+
+
+def test_agents_step_an_imported_aquifer_as_modflow_does(tmp_path):
+    """NEXMOOR_TRIAL_CYCLES=288 covers a day. Each cycle of 2 s stands for a time step of 300 s."""
+    step_count = int(os.environ.get("NEXMOOR_TRIAL_CYCLES", "4"))
+    valley = Valley(is_transient=True, transient_period=(300 * step_count, step_count))
+    aquifer = import_valley(valley, tmp_path, transient=True)
+    deployment = replace(aquifer, period_s=2.0).to_deployment(
+        GRAPH, settings=FAST_SETTINGS | {"period": "2s"}
+    )
+    answers = []
+    with nexmoor.LocalMesh(deployment) as mesh:
+        for device, agent in mesh.agents.items():
+            limits = dict.fromkeys(["min_m3", "max_m3"], ALLOCATIONS_M3[device])
+            agent.submit_input(INPUTS[device] | limits, timeout_s=60)
+        mesh.set_parameter("quota_m3", 100)
+        while not answers or answers[-1].binding_cycle < answers[0].binding_cycle + step_count - 1:
+            min_cycle = answers[-1].binding_cycle + 1 if answers else 0
+            answers.append(mesh.agents[6].wait_for_binding_answer("groundwater", min_cycle=min_cycle))
+    row = aquifer.cells.index((0, *DEVICE_CELLS[6]))
+    expected = list_modflow_steps_m(valley, tmp_path / "reference", aquifer, ALLOCATIONS_M3)[:, row]
+    steps = [answer.binding_cycle - answers[0].binding_cycle for answer in answers]
+    errors = [
+        abs(answer.value - expected[step])
+        for answer, step in zip(answers, steps, strict=True)
+        if step < step_count
+    ]
+    print(
+        f"{len(errors)} of {step_count} steps; largest error {max(errors):.1e} m; change {expected[-1] - expected[0]:.3f} m"
+    )
+    assert max(errors) < 5e-5
+
+
+def test_a_transient_import_needs_storage_and_every_cell(tmp_path):
+    with pytest.raises(ModflowError, match="no storage"):
+        import_valley(Valley(), tmp_path / "steady", transient=True)
+    with pytest.raises(ModflowError, match="storage of every cell"):
+        import_valley(Valley(is_transient=True), tmp_path / "condensed", transient=True, condense=True)

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use nexmoor_core::LogId;
-use nexmoor_core::command::{Assignment, OperatorCommand, format_key};
+use nexmoor_core::command::{Assignment, OperatorCommand, format_ignored_input, format_key};
 use nexmoor_core::crypto::SigningKey;
 
 use crate::types::{AssignmentReport, OperatorReport, StatusReport, SubmissionReport};
@@ -115,7 +115,7 @@ impl Client {
         self.assign_parameter(key, name, None).await
     }
 
-    /// Replaces the decided list of suspended devices by `devices`.
+    /// Replaces the decided list of suspended devices by `devices`. An item `DEVICE:FIELD` ignores only that input.
     pub async fn set_suspension(
         &self,
         key: &SigningKey,
@@ -123,11 +123,32 @@ impl Client {
     ) -> Result<SubmissionReport, ClientError> {
         let known_names =
             BTreeSet::from_iter(self.get_mesh().await?.devices.into_iter().map(|device| device.name.0));
-        if let Some(name) = devices.iter().find(|name| !known_names.contains(*name)) {
+        let has_device =
+            |item: &str| item.rsplit_once(':').is_some_and(|(name, _)| known_names.contains(name));
+        if let Some(name) = devices.iter().find(|name| !known_names.contains(*name) && !has_device(name)) {
             return Err(ClientError::UnknownDevice(name.clone()));
         }
         let command = self.sign_command(key, None, |_| Ok(Assignment::Suspension(devices.into()))).await?;
         self.submit_command(command).await
+    }
+
+    /// Makes `device` submit the mean in place of its input `field`, or without `is_ignored` its own readings again.
+    pub async fn set_input_ignored(
+        &self,
+        key: &SigningKey,
+        device: &str,
+        field: &str,
+        is_ignored: bool,
+    ) -> Result<SubmissionReport, ClientError> {
+        if !self.get_mesh().await?.devices.iter().any(|other| other.name.0 == device) {
+            return Err(ClientError::UnknownDevice(device.into()));
+        }
+        let item = format_ignored_input(device, field);
+        let edit_list = |_, items: &[DeviceName]| {
+            let others = items.iter().map(ToString::to_string).filter(|other| *other != item);
+            others.chain(is_ignored.then(|| item.clone())).collect()
+        };
+        Ok(self.update_suspension(key, edit_list).await?.0)
     }
 
     /// Replaces the decided list of suspended devices by the result of `edit_list`, and returns that too. That function

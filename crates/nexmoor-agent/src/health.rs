@@ -14,7 +14,7 @@ use crate::types::{Problem, StatusReport, UpgradeReport};
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The problems that a device reports, and their meanings. The others concern the whole mesh, or show in its links.
-const REPORTED_PROBLEMS: [(&str, &str); 20] = [
+const REPORTED_PROBLEMS: [(&str, &str); 21] = [
     ("write_failed", "its data directory cannot be written"),
     ("storage_damaged", "its stored state was damaged at the start"),
     ("update_failed", "it cannot switch to the new manifest"),
@@ -35,6 +35,7 @@ const REPORTED_PROBLEMS: [(&str, &str); 20] = [
     ("input_stale", "its input is over 3 periods old"),
     ("no_input", "it has no input"),
     ("suspended", "the operator has suspended it"),
+    ("input_unchanged", "a sensor has repeated one value for 144 periods"),
 ];
 
 /// Returns the meaning of the problem `code` in another device's report, unless only a later release knows it.

@@ -85,6 +85,21 @@ pub(crate) fn find_problems(
     problems
 }
 
+/// Returns the problem of `device`, whose input `field` has had `value` for `duration`.
+pub(crate) fn describe_stuck_sensor(
+    device: &DeviceName,
+    (field, value, duration): (String, f64, std::time::Duration),
+) -> Problem {
+    Problem {
+        code: "input_unchanged".into(),
+        neighbor: None,
+        explanation: format!("Every reading of {field} has been {value} for {} s.", duration.as_secs()),
+        remedy: format!(
+            "Check the sensor. Until it is repaired, `nexmoor ignore-input {device} {field}` substitutes the mean."
+        ),
+    }
+}
+
 fn find_input_problems(
     status: &StatusReport,
     workflow: &Workflow,

@@ -119,6 +119,9 @@ pub struct Answer {
     /// Whether this device stores another submission than `input_id`, such as a later reading or a withdrawal.
     #[serde(skip)]
     pub is_input_outdated: bool,
+    /// The name and the value of each group of devices, if the stage has one for each and `value` is known.
+    #[serde(skip)]
+    pub groups: Vec<(String, Vec<f64>)>,
 }
 
 impl Answer {
@@ -146,6 +149,7 @@ impl Answer {
             counted_input: None,
             input_id: None,
             is_input_outdated: false,
+            groups: Vec::new(),
         }
     }
 

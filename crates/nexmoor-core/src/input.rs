@@ -1,6 +1,7 @@
 //! Validation of inputs.
 
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use crate::command::MAX_SUSPENSION_BYTES;
 use crate::{Mesh, NodeId};
@@ -19,6 +20,10 @@ pub enum InputError {
     Repeater,
     #[error("the workflow has no parameter named {0}")]
     UnknownParameter(String),
+    #[error(
+        "no `mean` or `trimmed_mean` stage reads the field {field:?}; the fields that can be ignored are {fields:?}"
+    )]
+    NoMean { field: String, fields: Vec<String> },
     #[error("{0} is not signed by this mesh's operator key or daily key")]
     BadSignature(String),
     #[error("the names of the suspended devices exceed {MAX_SUSPENSION_BYTES} bytes")]

@@ -148,7 +148,11 @@ impl Layout {
         let (is_robust, allocation_stage) = (find_robust_nodes(mesh, &[]), find_allocation_stage(workflow));
         let stages = workflow.stages.iter().enumerate().map(|(index, stage)| {
             let unit = match self.get_quota_setting() {
-                Some(Setting::Text(quota_name)) if allocation_stage == Some(index) => find_unit(quota_name),
+                Some(Setting::Text(quota_name))
+                    if allocation_stage == Some(index) || stage.processor == "allotment" =>
+                {
+                    find_unit(quota_name)
+                }
                 _ => find_unit(&stage.name),
             };
             json!({ "name": stage.name, "unit": unit })

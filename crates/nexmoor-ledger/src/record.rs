@@ -164,7 +164,7 @@ impl CycleRecord {
             Some((_, bytes)) => Some(read_offers(&manifest.mesh, replay.get_round(), bytes)?),
             None => has_offers(&evidence.certificates).then(Offers::default),
         };
-        let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, offers.as_ref())?;
+        let (row, devices) = compute_rows(&manifest.mesh, cycle, &mut { replay }, offers.as_ref())?;
         Ok(Self { manifest, row, devices, evidence })
     }
 }
@@ -173,7 +173,7 @@ impl CycleRecord {
 pub(crate) fn compute_rows(
     mesh: &Mesh,
     cycle: u64,
-    replay: RoundReplay,
+    replay: &mut RoundReplay,
     offers: Option<&Offers>,
 ) -> Result<(CycleRow, Vec<DeviceRow>), ReplayError> {
     let (round, policy) = (replay.get_round().clone(), mesh.get_policy());
@@ -192,7 +192,7 @@ pub(crate) fn compute_rows(
     let [excluded, suspended] = [&round.excluded, &round.suspended].map(|nodes| Vec::from_iter(nodes.iter()));
     let mut weaknesses = list_weaknesses(mesh, &excluded, &suspended);
     if let Some(offers) = offers {
-        apply_accusations(mesh, (&replay, offers), [&excluded, &suspended], &mut weaknesses);
+        apply_accusations(mesh, (replay, offers), [&excluded, &suspended], &mut weaknesses);
     }
     let build_row = |(node, DeviceResult { input, is_counted, values }): (NodeId, DeviceResult)| {
         let is_excluded = round.excluded.contains(node);

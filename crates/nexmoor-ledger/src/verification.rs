@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nexmoor_core::archive::RETENTION_TIME;
-use nexmoor_core::crypto::PublicKey;
+use nexmoor_core::crypto::{Digest, PublicKey};
 use nexmoor_core::manifest::ManifestError;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::UsedCycles;
@@ -130,6 +130,10 @@ struct VerifiedCycle {
     generation: u32,
     operator_key: PublicKey,
     used_cycles: UsedCycles,
+    /// The digest of the state that the round has read, with the last binding round that this state includes.
+    previous_state: Option<(u64, Digest)>,
+    /// The digest of the recomputed state that follows the round.
+    next_state: Option<Digest>,
     has_offers: bool,
     has_receipts: bool,
     is_complete: bool,
@@ -184,6 +188,25 @@ fn list_misplaced_cycles(
     cycles.iter().filter_map(|cycle| Some((cycle.row.cycle, find_cause(cycle)?))).collect()
 }
 
+/// Returns those of `cycles` whose state differs from the one that an earlier round of their manifest yields, each
+/// with the cause.
+fn list_state_mismatches(cycles: &[VerifiedCycle]) -> Vec<(u64, String)> {
+    let cycles_by_round = BTreeMap::from_iter(cycles.iter().map(|cycle| (cycle.row.round, cycle)));
+    let find_cause = |cycle: &VerifiedCycle| {
+        let (round, digest) = cycle.previous_state?;
+        let previous = cycles_by_round.get(&round)?;
+        (previous.row.manifest_version == cycle.row.manifest_version && previous.next_state? != digest).then(
+            || {
+                format!(
+                    "its stored state, such as a balance, does not follow from cycle {}",
+                    previous.row.cycle
+                )
+            },
+        )
+    };
+    cycles.iter().filter_map(|cycle| Some((cycle.row.cycle, find_cause(cycle)?))).collect()
+}
+
 /// Returns `cycle`, if all its rows are right.
 fn verify_cycle(
     ledger: &mut Ledger,
@@ -210,7 +233,7 @@ fn verify_cycle(
     let is_complete = replay.find_unfinished_stage().is_none();
     let is_truncated = (offers.iter().flat_map(|offers| &offers.stage_indexes).copied().map(usize::from))
         .any(|index| index < workflow.stages.len() && replay.is_stage_unfinished(index));
-    let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, offers.as_ref())?;
+    let (row, devices) = compute_rows(&manifest.mesh, cycle, &mut replay, offers.as_ref())?;
     compare_rows(
         ledger,
         ("cycles", "cycle"),
@@ -242,6 +265,8 @@ fn verify_cycle(
         row,
         generation: stored.get_generation(),
         operator_key: stored.operator_key,
+        previous_state: replay.hash_previous_state().map(|digest| (round.state.round.0, digest)),
+        next_state: replay.hash_next_state(),
         used_cycles: round.used_cycles,
         has_offers: offers.is_some(),
         has_receipts: receipts.is_some(),
@@ -294,6 +319,7 @@ pub fn verify_ledger(
     cycles.sort_by_key(|cycle| cycle.row.round);
     let given = trusted.mesh.get_manifest();
     verification.failures.extend(list_misplaced_cycles(&cycles, given.get_generation(), &given.operator_key));
+    verification.failures.extend(list_state_mismatches(&cycles));
     cycles.retain(|cycle| !verification.failures.contains_key(&cycle.row.cycle));
     cycles.sort_by(|left, right| left.row.start_unix_s.total_cmp(&right.row.start_unix_s));
     for VerifiedCycle { row, is_complete, is_truncated, is_late, is_unconfirmed, lacks_receipts, .. } in
@@ -341,6 +367,8 @@ mod tests {
             generation,
             operator_key,
             used_cycles: UsedCycles::default(),
+            previous_state: None,
+            next_state: None,
             has_offers: true,
             has_receipts: true,
             is_complete: true,
@@ -349,6 +377,20 @@ mod tests {
             is_unconfirmed: false,
             lacks_receipts: false,
         }
+    }
+
+    #[test]
+    fn a_state_must_follow_from_the_round_that_it_names() {
+        let mut cycles = [1, 2, 3, 5].map(|cycle| build_cycle(cycle, 0, [0; 32]));
+        for cycle in &mut cycles {
+            let round = cycle.row.round;
+            cycle.previous_state = Some((round - 1, Digest::compute("state", &(round - 1))));
+            cycle.next_state = Some(Digest::compute("state", &round));
+        }
+        assert_eq!(list_state_mismatches(&cycles), []);
+        cycles[1].next_state = Some(Digest::default());
+        let [(cycle, cause)] = list_state_mismatches(&cycles).try_into().unwrap();
+        assert!(cycle == 3 && cause.ends_with("does not follow from cycle 2"), "{cause}");
     }
 
     #[test]

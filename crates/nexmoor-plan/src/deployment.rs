@@ -177,6 +177,7 @@ impl Deployment {
         }
         .read_systems(&mut document, &mut file_periods.borrow_mut())?;
         topology.read_caps(directory, reader, &mut document.workflow, previous)?;
+        topology.read_group_columns(&mut document.workflow)?;
         for (field_index, column) in &document.maximum_columns {
             topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;
         }

@@ -169,6 +169,10 @@ impl Algorithm for MonitoredAlgorithm {
         self.inner.get_previous_range(stage_index)
     }
 
+    fn list_group_values(&self, context: &Context<'_>, result: &Payload) -> Vec<(String, Vec<f64>)> {
+        self.inner.list_group_values(context, result)
+    }
+
     fn has_common_value(&self) -> bool {
         self.inner.has_common_value()
     }

@@ -136,13 +136,16 @@ class Agent:
     def set_suspension(
         self, devices: Iterable[DeviceName], operator_key_path: str | Path, *, timeout_s: float | None = None
     ) -> Receipt:
-        """Replaces the complete list of suspended devices, as `set_parameter` replaces a parameter."""
+        """Replaces the complete list of suspended devices, as `set_parameter` replaces a parameter.
+
+        An item `DEVICE:FIELD` ignores only that input: the device submits the mean in place of its readings.
+        """
         names = list(devices)
         known_names = {
             str(device["name"]) for device in self._transport.request_json("GET", "/v1/mesh")["devices"]
         }
         for name in names:
-            if str(name) not in known_names:
+            if str(name) not in known_names and str(name).rpartition(":")[0] not in known_names:
                 raise ValueError(f"the mesh has no device named {name!r}")
         options = self._list_signing_options({"devices": names}, operator_key_path, timeout_s)
         if names:

@@ -14,6 +14,8 @@ if TYPE_CHECKING:
     import networkx
 
 LINK_COLUMNS = ("loss", "delay_ms")
+NodeValues = Iterable[float] | Mapping[Any, float]
+
 IMPLICIT_FILE_NAMES = ("wells.csv", "workflow.toml")
 """The files that replace a deployment's order of rows or its workflow, if `nexmoor plan` finds them."""
 OVERRIDES_HEADER = b"\n[overrides]\n"
@@ -135,6 +137,26 @@ def order_by_node(name: str, array: Any, graph: "networkx.Graph[Any]") -> Any:
     return array
 
 
+def list_node_values(name: str, column: NodeValues, graph: "networkx.Graph[Any]") -> list[float]:
+    """Returns the numbers of the argument `name` in the order of the nodes."""
+    if isinstance(column, Mapping):
+        if missing := [node for node in graph if node not in column]:
+            raise ValueError(f"{name} has no value for node {missing[0]!r}")
+        if unknown := [node for node in column if node not in graph]:
+            raise ValueError(f"{name} has a value for {unknown[0]!r}, which is no node of the graph")
+        column = [column[node] for node in graph]
+    ordered = order_by_node(name, column, graph)
+    # Iterating a DataFrame yields its column labels.
+    if hasattr(ordered, "columns"):
+        if 1 not in ordered.shape:
+            raise ValueError(f"{name} has the shape {ordered.shape}; expected one row or one column")
+        ordered = ordered.to_numpy().ravel()
+    values = list(ordered)
+    if len(values) != len(graph):
+        raise ValueError(f"{name} has {len(values)} values; the graph has {len(graph)} nodes")
+    return list(map(float, values))
+
+
 @dataclass(frozen=True)
 class Deployment:
     """The devices, links and workflow of a mesh. Row k of an array belongs to the k-th node of `graph`,
@@ -153,36 +175,31 @@ class Deployment:
         cls,
         graph: "networkx.Graph[Any]",
         aquifer: Any,
-        recharge: Iterable[float] | Mapping[Any, float],
+        recharge: NodeValues,
         *,
+        storage_m2: NodeValues | None = None,
+        initial_heads_m: NodeValues | None = None,
+        caps: Iterable[Mapping[str, object]] = (),
         settings: Mapping[str, str | float] | None = None,
     ) -> Self:
         """Uses the built-in workflow, whose last stage solves aquifer * head = recharge - allocation.
 
-        `recharge` is a mapping or a pandas Series by node, or has the order of the nodes.
+        `recharge` is a mapping or a pandas Series by node, or has the order of the nodes. So are `storage_m2` and
+        `initial_heads_m`, which make the aquifer transient. `caps` are the rows of caps.csv, by column name.
         """
-        if isinstance(recharge, Mapping):
-            if missing := [node for node in graph if node not in recharge]:
-                raise ValueError(f"recharge has no value for node {missing[0]!r}")
-            if unknown := [node for node in recharge if node not in graph]:
-                raise ValueError(f"recharge has a value for {unknown[0]!r}, which is no node of the graph")
-            recharge = [recharge[node] for node in graph]
-        ordered = order_by_node("recharge", recharge, graph)
-        # Iterating a DataFrame yields its column labels.
-        if hasattr(ordered, "columns"):
-            if 1 not in ordered.shape:
-                raise ValueError(f"recharge has the shape {ordered.shape}; expected one row or one column")
-            ordered = ordered.to_numpy().ravel()
-        values = list(ordered)
-        if len(values) != len(graph):
-            raise ValueError(f"recharge has {len(values)} values; the graph has {len(graph)} nodes")
-        rows = (
-            {"node_id": node, "recharge": float(value)} for node, value in zip(graph, values, strict=True)
-        )
+        if (storage_m2 is None) != (initial_heads_m is None):
+            raise ValueError("a transient aquifer needs both storage_m2 and initial_heads_m")
+        columns = {"node_id": list(graph), "recharge": list_node_values("recharge", recharge, graph)}
+        if storage_m2 is not None and initial_heads_m is not None:
+            columns["storage_m2"] = list_node_values("storage_m2", storage_m2, graph)
+            columns["initial_head_m"] = list_node_values("initial_heads_m", initial_heads_m, graph)
+        rows = (dict(zip(columns, cells, strict=True)) for cells in zip(*columns.values(), strict=True))
         files = {
             "aquifer.mtx": format_array(order_by_node("aquifer", aquifer, graph)),
-            "recharge.csv": format_table(["node_id", "recharge"], rows),
+            "recharge.csv": format_table(columns, rows),
         }
+        if caps := list(caps):
+            files["caps.csv"] = format_table(dict.fromkeys(key for row in caps for key in row), caps)
         return cls(graph, files, settings or {})
 
     @classmethod

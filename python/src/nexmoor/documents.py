@@ -37,6 +37,8 @@ class Answer:
     remedy: str | None
     detail: str | None
     value: float | list[float] | None
+    groups: dict[str, float | list[float]]
+    """The value of every group of devices, such as each farm's balance or mean."""
     error_bound: float | None
     head_tolerance_m: float | None
     round: int

@@ -143,6 +143,10 @@ pub(crate) fn report_status(driver: &Driver) -> StatusReport {
         &DeviceName::from_nodes(mesh, &status.awaited_devices),
         &DeviceName::from_nodes(mesh, &status.members_with_disk_faults),
     );
+    let sensors = driver.agent.list_stuck_sensors().into_iter();
+    report
+        .problems
+        .extend(sensors.map(|sensor| crate::problems::describe_stuck_sensor(&report.device, sensor)));
     report.problems.extend(find_value_problems(&report.operator, report.is_catching_up));
     report
 }

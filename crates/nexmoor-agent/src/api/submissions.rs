@@ -257,6 +257,9 @@ impl From<InputError> for ApiError {
             InputError::OutOfRange { field, .. } | InputError::ExceedsField { field, .. } => {
                 Self::new(INVALID, "out_of_range", message).with_field(field)
             }
+            InputError::NoMean { field, .. } => {
+                Self::new(INVALID, "unknown_field", message).with_field(field)
+            }
             InputError::SuspensionTooLarge => {
                 Self::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
             }

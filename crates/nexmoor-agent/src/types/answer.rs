@@ -70,6 +70,9 @@ pub struct AnswerReport {
     pub detail: Option<String>,
     /// The best value available.
     pub value: Option<AnswerValue>,
+    /// The value of every group of devices, such as each farm's balance or mean. It is empty for a stage without groups.
+    #[serde(default)]
+    pub groups: IndexMap<String, AnswerValue>,
     /// A bound on the relative error of `value` over the contributors, or null if there is none.
     pub error_bound: Option<f64>,
     /// By how much a head may differ from that of the nonlinear model which the stage's linear system was imported
@@ -127,6 +130,9 @@ impl AnswerReport {
             remedy: explanation.map(|explanation| explanation.remedy.into()),
             detail: answer.detail.clone(),
             value: answer.value.as_deref().and_then(AnswerValue::from_elements),
+            groups: (answer.groups.iter())
+                .filter_map(|(name, elements)| Some((name.clone(), AnswerValue::from_elements(elements)?)))
+                .collect(),
             error_bound: answer.error_bound.filter(|bound| *bound < MAX_ERROR_BOUND),
             head_tolerance_m: match workflow.stages[answer.stage_index].settings.get("head_tolerance_m") {
                 Some(Setting::Number(tolerance_m)) => Some(*tolerance_m),

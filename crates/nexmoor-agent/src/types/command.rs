@@ -61,7 +61,7 @@ pub struct SuspensionRequest {
     /// Above the `revision` in `pending_commands`, to replace that undecided command. The default is 0.
     #[serde(default)]
     pub revision: u32,
-    /// The suspended devices. All others are resumed.
+    /// The suspended devices. All others are resumed. An item `DEVICE:FIELD` ignores only that input of the device.
     pub devices: Vec<DeviceName>,
     /// The operator's Ed25519 signature, as 128 hexadecimal digits.
     #[serde(with = "hex")]

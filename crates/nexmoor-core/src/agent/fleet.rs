@@ -311,6 +311,7 @@ impl Agent {
         let stages = successor.get_mesh().get_manifest().workflow.stages.iter().enumerate();
         successor.previous_settled =
             stages.filter_map(|(index, stage)| Some((index, find_settled(stage)?))).collect();
+        successor.sensors = self.sensors.clone();
         let binding = (self.get_binding_mesh().clone(), self.get_binding_answers().to_vec());
         successor.set_previous_binding(binding, self.get_mesh_time(now));
         successor.run_protocol(now, |agent| agent.inherit_links(now, self));

@@ -101,7 +101,9 @@ impl KnownValues {
             build_value(Some(&field.name), state.get_version(), state.get_loss(), assignment)
         });
         let devices = decided.suspended.iter().filter_map(|node| manifest.devices.get(node.to_index()));
-        let list = Assignment::Suspension(devices.map(|device| device.name.as_str().into()).collect());
+        let items = super::ignored_inputs::list_items(manifest, &decided.suspension.list_ignored_inputs());
+        let list =
+            Assignment::Suspension(devices.map(|device| device.name.as_str().into()).chain(items).collect());
         let suspension =
             build_value(None, decided.suspension.get_version(), decided.suspension.get_loss(), list);
         Self {

@@ -4,6 +4,7 @@
 //! of the key's last change, so it never recurs, and no command takes effect twice or after a later one (D6).
 
 mod encoding;
+mod ignored_inputs;
 mod known_values;
 mod store;
 #[cfg(test)]
@@ -18,6 +19,9 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use self::encoding::EncodedCommand;
+pub(crate) use self::ignored_inputs::check_ignored_inputs;
+use self::ignored_inputs::find_ignored_inputs;
+pub use self::ignored_inputs::format_ignored_input;
 pub use self::known_values::DecidedValue;
 pub use self::store::CommandStatus;
 pub(crate) use self::store::CommandStore;
@@ -42,7 +46,8 @@ pub fn format_key(key: Option<&str>) -> &str {
 pub enum Assignment {
     /// A workflow parameter's name, and its value. With `None`, its default applies.
     Parameter(String, Option<f64>),
-    /// The names of all suspended devices. Those that the manifest lacks are ignored.
+    /// The names of all suspended devices, and an item `DEVICE:FIELD` for each ignored input. Those that the manifest
+    /// lacks have no effect.
     Suspension(Vec<String>),
 }
 
@@ -88,6 +93,7 @@ impl Assignment {
         match (self, other) {
             (Self::Suspension(first), Self::Suspension(second)) => {
                 find_nodes(manifest, first) == find_nodes(manifest, second)
+                    && find_ignored_inputs(manifest, first) == find_ignored_inputs(manifest, second)
             }
             _ => self == other,
         }
@@ -168,8 +174,9 @@ impl OperatorCommand {
                 }
             }
             Assignment::Suspension(names) if values.suspension.get_version() == self.after_version => {
-                (values.suspension, values.suspended) =
-                    (SuspensionState::new(round), find_nodes(manifest, names));
+                values.suspension =
+                    SuspensionState::Known(round, NodeSet::default(), find_ignored_inputs(manifest, names));
+                values.suspended = find_nodes(manifest, names);
             }
             Assignment::Suspension(_) => {}
         }

@@ -121,6 +121,12 @@ impl CommandStore {
         self.known.get_latest_change()
     }
 
+    /// Returns whether the last known list of suspended devices has `item`.
+    pub fn is_listed(&self, item: &String) -> bool {
+        let list = self.known.find_value(None).and_then(|value| value.assignment.as_ref());
+        matches!(list, Some(Assignment::Suspension(items)) if items.contains(item))
+    }
+
     pub fn list_pending(&self) -> &[OperatorCommand] {
         &self.pending
     }

@@ -45,6 +45,25 @@ fn list_references(base: Option<&Arc<RegionState>>, index: usize, counts: [usize
     [lengths, elements]
 }
 
+/// Replaces each element in `rows` by its difference from the last one at the same position of an earlier device, or with
+/// `is_inverse` restores it. `lengths` has each device's number of elements.
+fn subtract_neighbors(rows: &mut [Vec<u64>], lengths: &[Vec<u64>], is_inverse: bool) {
+    let (mut references, positions) = (Vec::new(), lengths.iter().flat_map(|row| 0..row[0] as usize));
+    for (row, position) in rows.iter_mut().zip(positions) {
+        references.resize(references.len().max(position + 1), [0u64; 3]);
+        for (integer, reference) in row.iter_mut().zip(&mut references[position]) {
+            let original = if is_inverse { integer.wrapping_add(*reference) } else { *integer };
+            *integer = if is_inverse { original } else { original.wrapping_sub(*reference) };
+            *reference = original;
+        }
+    }
+}
+
+/// Returns whether `base` has elements of the series at `index`. Otherwise each device's neighbor is its reference.
+fn has_elements(base: Option<&Arc<RegionState>>, index: usize) -> bool {
+    base.and_then(|base| base.series.get(index)).is_some_and(|series| !series.devices.is_empty())
+}
+
 /// Appends `states` to `bytes`. The reader holds `base`, so a state that is in both takes one byte.
 pub(crate) fn encode_states(states: &[Arc<RegionState>], base: &[Arc<RegionState>], bytes: &mut Vec<u8>) {
     let mut previous = base.last();
@@ -55,7 +74,10 @@ pub(crate) fn encode_states(states: &[Arc<RegionState>], base: &[Arc<RegionState
         if position.is_none() {
             bytes.extend(encode_value(&(state.round, state.series.len())));
             for (index, series) in state.series.iter().enumerate() {
-                let rows = list_rows(Some(series));
+                let mut rows = list_rows(Some(series));
+                if let ([lengths, elements], false) = (&mut rows, has_elements(previous, index)) {
+                    subtract_neighbors(elements, lengths, false);
+                }
                 let counts = rows.each_ref().map(Vec::len);
                 bytes.extend(encode_value(&(&series.stage, series.first_manifest, series.status, counts)));
                 for (rows, references) in rows.iter().zip(list_references(previous, index, counts)) {
@@ -73,7 +95,10 @@ fn decode_state(previous: Option<&Arc<RegionState>>, bytes: &mut &[u8]) -> Optio
         let (stage, first_manifest, status, device_count, element_count): SeriesHeader = take_value(bytes)?;
         budget = budget.checked_sub(device_count)?.checked_sub(element_count)?;
         let [lengths, elements] = list_references(previous, index, [device_count, element_count]);
-        let (lengths, elements) = (unpack_rows(lengths, bytes)?, unpack_rows(elements, bytes)?);
+        let (lengths, mut elements) = (unpack_rows(lengths, bytes)?, unpack_rows(elements, bytes)?);
+        if !has_elements(previous, index) {
+            subtract_neighbors(&mut elements, &lengths, true);
+        }
         let mut elements = elements.iter().map(|row| (row[0], decode_real([row[1], row[2]])));
         let devices = lengths.iter().map(|row| elements.by_ref().take(row[0] as usize).collect()).collect();
         Some(Series { stage, first_manifest, status, devices })

@@ -16,13 +16,13 @@ fn is_within_limits(field: &ParameterField, value: f64) -> bool {
     (field.minimum..=field.maximum).contains(&value)
 }
 
-/// Returns `values`, which the log of `index` has decided, under the manifest of `mesh`. `suspended` has their suspended
-/// devices in the ids of `mesh`.
+/// Returns `values`, which the log of `index` has decided, under the manifest of `mesh`. `convert_nodes` translates the
+/// devices in their list to the ids of `mesh`.
 pub(super) fn convert_values(
     mesh: &Mesh,
     index: &ManifestIndex,
     values: &OperatorValues,
-    suspended: NodeSet,
+    convert_nodes: impl Fn(&NodeSet) -> NodeSet,
 ) -> OperatorValues {
     let (manifest, round) = (mesh.get_manifest(), mesh.get_base_round());
     let history = &manifest.lineage.parameter_history;
@@ -46,12 +46,19 @@ pub(super) fn convert_values(
             ParameterState::Known(round, value)
         }
     };
-    let (suspension, suspended) = match &values.suspension {
+    let suspended = convert_nodes(&values.suspended);
+    let (mut suspension, suspended) = match &values.suspension {
         _ if is_dropped => (SuspensionState::new(round), NodeSet::default()),
         state if has_same_keys => (state.clone(), suspended),
         SuspensionState::Unknown(loss) => (SuspensionState::Unknown(ValueLoss { round, ..*loss }), suspended),
         _ => (SuspensionState::new(round), suspended),
     };
+    if let (SuspensionState::Known(.., ignored), false) = (&mut suspension, is_dropped) {
+        let inputs = values.suspension.list_ignored_inputs().into_iter();
+        *ignored = inputs.map(|(field, nodes)| (field, convert_nodes(&nodes))).collect();
+        ignored
+            .retain(|(field, nodes)| !nodes.is_empty() && manifest.workflow.find_mean_stage(field).is_some());
+    }
     let parameters = manifest.workflow.parameters.iter().map(convert_parameter).collect();
     OperatorValues { parameters, suspension, suspended }
 }

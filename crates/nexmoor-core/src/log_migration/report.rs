@@ -92,7 +92,7 @@ impl<'a> Translation<'a> {
                 self.mesh,
                 &self.log.index,
                 &checkpoint.operator_values,
-                self.convert_suspended(&checkpoint.operator_values.suspended),
+                |nodes| self.convert_suspended(nodes),
             ),
         })
     }

@@ -19,6 +19,7 @@ mod parameter_history;
 mod paths;
 mod placement;
 mod radio;
+mod recurrence;
 mod retirement;
 mod schedule;
 mod signed;
@@ -39,6 +40,7 @@ pub use self::configuration_change::ConfigurationChange;
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;
 pub use self::feedback::StateHistory;
+pub use self::recurrence::Recurrence;
 
 pub use self::key_history::{DescentError, KeyHistory};
 pub(crate) use self::lineage::get_log_version;

@@ -45,6 +45,15 @@ impl Workflow {
             .or_else(|| self.stages.iter().position(|stage| stage.settings.contains_key("quota")))
     }
 
+    /// Returns the index of the first stage that computes the mean of the input `field`.
+    pub fn find_mean_stage(&self, field: &str) -> Option<usize> {
+        self.inputs.iter().find(|input| input.name == field)?;
+        self.stages.iter().position(|stage| {
+            matches!(stage.processor.as_str(), "mean" | "trimmed_mean")
+                && matches!(stage.settings.get("field"), Some(Setting::Text(name)) if name == field)
+        })
+    }
+
     /// Returns the most devices in a region: [`Policy::region_size`], scaled down for large inputs.
     pub fn get_region_limit(&self) -> usize {
         self.policy.region_size as usize * 4 / self.inputs.len().max(4)

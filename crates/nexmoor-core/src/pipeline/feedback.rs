@@ -1,6 +1,6 @@
 //! Computes the state that follows a finished binding round. Site members and the ledger run the same code.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -34,6 +34,13 @@ pub(super) fn list_omitted_stages(
         }
     }
     indexes
+}
+
+/// Moves the sum of each key to its first element. The others stay 0, so that a batch need not carry them.
+fn merge_equal_keys(devices: &mut [Elements]) {
+    let mut sums = BTreeMap::<u64, f64>::new();
+    devices.iter().flatten().for_each(|(key, value)| *sums.entry(*key).or_default() += value);
+    devices.iter_mut().flatten().for_each(|(key, value)| *value = sums.remove(key).unwrap_or(0.0));
 }
 
 impl Evaluator {
@@ -119,7 +126,11 @@ impl FinishedRegion<'_> {
         let devices = nodes.map(|(position, node)| {
             self.advance_device(stage_index, *node, held.and_then(|series| series.devices.get(position)))
         });
-        Some(Series::new(spec, StateStatus::After(cycle), devices.collect::<Option<_>>()?))
+        let mut devices: Vec<Elements> = devices.collect::<Option<_>>()?;
+        if environment.stages[stage_index].get_state().is_some_and(Stateful::is_additive) {
+            merge_equal_keys(&mut devices);
+        }
+        Some(Series::new(spec, StateStatus::After(cycle), devices))
     }
 
     /// Returns the state that includes the round, under the id `round`.

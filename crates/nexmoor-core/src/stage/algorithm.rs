@@ -248,6 +248,11 @@ pub trait Algorithm: Send + Sync {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError>;
 
+    /// Returns the name and the value of each group of devices, if `result` has one for each. Every answer lists them.
+    fn list_group_values(&self, _context: &Context<'_>, _result: &Payload) -> Vec<(String, Vec<f64>)> {
+        Vec::new()
+    }
+
     /// Returns the reason that answers state for a failure with `certified_reason`. Unlike that one, it may change between
     /// builds, since no committee or ledger recomputes it.
     fn get_answer_reason(&self, certified_reason: Reason) -> Reason {

@@ -98,8 +98,8 @@ pub trait Stateful: Send + Sync {
     /// Returns the elements that `node` holds.
     fn list_elements(&self, mesh: &Mesh, node: NodeId) -> Vec<StateElement>;
 
-    /// Returns whether several devices may hold one key, and only the sum of their elements has a meaning. A new manifest
-    /// then keeps that sum, whichever devices it retires.
+    /// Returns whether several devices may hold one key, and only the sum of their elements has a meaning. A region
+    /// then stores that sum at one of its devices, and a new manifest keeps it, whichever devices it retires.
     fn is_additive(&self) -> bool {
         false
     }

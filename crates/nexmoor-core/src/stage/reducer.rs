@@ -4,7 +4,9 @@
 //! `merge` rounds. A term that the adapter decodes was certified, so a reducer need not validate it.
 
 use alloc::format;
+use alloc::string::String;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::{
     Algorithm, Context, Estimate, Member, Payload, PayloadReader, PayloadValue, Query, Reduction, StageError,
@@ -121,6 +123,11 @@ pub trait Reducer: Send + Sync + 'static {
     /// Returns the query of the first phase. See `needs_census`.
     fn begin(&self, _context: &Context<'_>, _survey: Option<&Payload>) -> Result<Self::Query, StageError> {
         Ok(Self::Query::default())
+    }
+
+    /// See [`Algorithm::list_group_values`].
+    fn list_group_values(&self, _context: &Context<'_>, _output: Self::Output) -> Vec<(String, Vec<f64>)> {
+        Vec::new()
     }
 
     /// See [`Algorithm::get_answer_reason`].
@@ -300,6 +307,12 @@ impl<R: Reducer> Algorithm for Adapter<R> {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         self.reducer.evaluate(context, R::Output::from_payload(result)?, member)
+    }
+
+    fn list_group_values(&self, context: &Context<'_>, result: &Payload) -> Vec<(String, Vec<f64>)> {
+        R::Output::from_payload(result)
+            .map(|output| self.reducer.list_group_values(context, output))
+            .unwrap_or_default()
     }
 
     fn get_answer_reason(&self, certified_reason: Reason) -> Reason {

@@ -24,7 +24,9 @@ pub(crate) use self::codec::{decode_boot, decode_real, encode_boot, encode_real}
 pub use self::dating::BatchClock;
 pub use self::entry::{Entry, EntryInput};
 pub use self::store::TableStore;
-pub(crate) use self::summary::{compute_summary, get_counted_values, merge_surveys, reduce_inputs};
+pub(crate) use self::summary::{
+    classify_devices, compute_summary, get_counted_values, merge_surveys, reduce_inputs,
+};
 
 /// One entry for each device of a region, in the order of [`Mesh::get_zone_nodes`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

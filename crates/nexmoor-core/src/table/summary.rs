@@ -72,7 +72,13 @@ pub(crate) fn reduce_inputs(
     ((0..environment.stages.len()).map(compute_survey).collect(), speculation)
 }
 
-fn classify_devices(mesh: &Mesh, region: ZoneId, table: &Table, query: &SummaryQuery) -> Membership {
+/// Returns the excluded, missing and absent devices of `region`.
+pub(crate) fn classify_devices(
+    mesh: &Mesh,
+    region: ZoneId,
+    table: &Table,
+    query: &SummaryQuery,
+) -> Membership {
     let is_present = |entry: &Entry| entry.record_round >= query.full_poll_round;
     let [mut excluded, mut missing, mut absent] = [const { Vec::new() }; 3];
     for (&node, entry) in mesh.get_zone_nodes(region).iter().zip(table.get_entries()) {

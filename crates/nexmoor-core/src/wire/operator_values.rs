@@ -3,6 +3,7 @@
 //! The **version** of a value is the round of its last change, or 0. Releases up to 0.4.0 let the clients choose the
 //! versions. Those values keep their encoding, and have version 0.
 
+use alloc::string::String;
 use alloc::vec::Vec;
 use core::fmt;
 
@@ -64,13 +65,16 @@ impl ParameterState {
     }
 }
 
-/// The decided state of the list of suspended devices, apart from its content.
+/// The names of input fields, ascending, each with the devices that submit the mean in its place.
+pub type IgnoredInputs = Vec<(String, NodeSet)>;
+
+/// The decided state of the list of suspended devices, apart from the devices that it suspends.
 #[derive(Clone, Debug, PartialEq)]
 pub enum SuspensionState {
     /// The version and the hash of an earlier release's list. Both are 0 if no list has been set.
     Inherited(u64, u64),
     /// The list is known since this round. In a header, the set has the devices that only `absence_timeout` suspends.
-    Known(Round, NodeSet),
+    Known(Round, NodeSet, IgnoredInputs),
     /// An epoch may have lost the list.
     Unknown(ValueLoss),
 }
@@ -78,6 +82,7 @@ pub enum SuspensionState {
 /// These take the position of an earlier release's 64-bit hash.
 const KNOWN_TAG: u64 = 1;
 const UNKNOWN_TAG: u64 = 2;
+const IGNORED_INPUTS_TAG: u64 = 3;
 
 impl Default for SuspensionState {
     fn default() -> Self {
@@ -88,14 +93,19 @@ impl Default for SuspensionState {
 impl SuspensionState {
     /// Returns the state of a list that `round` has changed.
     pub fn new(round: Round) -> Self {
-        Self::Known(round, NodeSet::default())
+        Self::Known(round, NodeSet::default(), Vec::new())
+    }
+
+    /// Returns the inputs that the list ignores.
+    pub fn list_ignored_inputs(&self) -> IgnoredInputs {
+        if let Self::Known(.., ignored) = self { ignored.clone() } else { Vec::new() }
     }
 
     /// Returns the round of the last change, or 0.
     pub fn get_version(&self) -> u64 {
         match self {
             Self::Inherited(..) => 0,
-            Self::Known(round, _) | Self::Unknown(ValueLoss { round, .. }) => round.0,
+            Self::Known(round, ..) | Self::Unknown(ValueLoss { round, .. }) => round.0,
         }
     }
 
@@ -114,7 +124,12 @@ impl Serialize for SuspensionState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Inherited(version, hash) => (version, hash).serialize(serializer),
-            Self::Known(round, timed_out) => (round.0, KNOWN_TAG, timed_out).serialize(serializer),
+            Self::Known(round, timed_out, ignored) if ignored.is_empty() => {
+                (round.0, KNOWN_TAG, timed_out).serialize(serializer)
+            }
+            Self::Known(round, timed_out, ignored) => {
+                (round.0, IGNORED_INPUTS_TAG, (timed_out, ignored)).serialize(serializer)
+            }
             Self::Unknown(loss) => (loss.round.0, UNKNOWN_TAG, loss.latest_change).serialize(serializer),
         }
     }
@@ -136,7 +151,14 @@ impl<'de> Visitor<'de> for SuspensionVisitor {
             KNOWN_TAG => SuspensionState::Known(
                 Round(version),
                 elements.next_element()?.ok_or_else(|| build_error(2))?,
+                Vec::new(),
             ),
+            IGNORED_INPUTS_TAG => {
+                let fields: Option<(NodeSet, IgnoredInputs)> = elements.next_element()?;
+                let (timed_out, ignored) =
+                    fields.filter(|(_, ignored)| !ignored.is_empty()).ok_or_else(|| build_error(2))?;
+                SuspensionState::Known(Round(version), timed_out, ignored)
+            }
             UNKNOWN_TAG => SuspensionState::Unknown(ValueLoss {
                 round: Round(version),
                 latest_change: elements.next_element()?.ok_or_else(|| build_error(2))?,
@@ -180,7 +202,11 @@ impl OperatorValues {
             all_suspended.iter().filter(|node| !self.suspended.contains(*node)).collect();
         match timed_out.is_empty() || self.suspension.is_unknown() {
             true => self.suspension.clone(),
-            false => SuspensionState::Known(Round(self.suspension.get_version()), timed_out),
+            false => SuspensionState::Known(
+                Round(self.suspension.get_version()),
+                timed_out,
+                self.suspension.list_ignored_inputs(),
+            ),
         }
     }
 }
@@ -190,7 +216,7 @@ impl super::RoundHeader {
     pub fn to_operator_values(&self) -> OperatorValues {
         let is_listed = |node: &crate::NodeId| match &self.suspension {
             SuspensionState::Inherited(..) => true,
-            SuspensionState::Known(_, timed_out) => !timed_out.contains(*node),
+            SuspensionState::Known(_, timed_out, _) => !timed_out.contains(*node),
             SuspensionState::Unknown(_) => false,
         };
         OperatorValues {

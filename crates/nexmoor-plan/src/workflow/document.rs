@@ -17,6 +17,9 @@ use super::{StageBuilder, WorkflowBuilder, WorkflowLines};
 use crate::files::count_lines;
 use crate::{LayoutSettings, PlanError, RadioSettings};
 
+/// The stage that a caps file with allotments adds.
+pub(crate) const BALANCE_STAGE: &str = "balance";
+
 /// A setting whose value is the content of a file.
 #[derive(Deserialize)]
 #[serde(untagged, deny_unknown_fields)]
@@ -148,7 +151,7 @@ impl<'a> Entry<'a> {
             stage = stage.add_upstream(&upstream);
         }
         // A table that names no file is a group of settings, such as `curtail.by`.
-        let is_group = |table: &&Table| !table.keys().any(|key| key.ends_with("_file") || key == "column");
+        let is_group = |table: &&Table| !table.keys().any(|key| key.ends_with("file") || key == "column");
         for (key, value) in &self.table {
             let entries = match value.as_table().filter(|table| !table.is_empty()).filter(is_group) {
                 Some(group) => {
@@ -178,7 +181,7 @@ fn apply_override(
         return Ok(());
     };
     let stages = root.get_mut("stage").and_then(Value::as_array_mut).into_iter().flatten();
-    let mut names = Vec::new();
+    let (mut names, mut allocation) = (Vec::new(), None);
     for stage in stages.filter_map(Value::as_table_mut) {
         let name = stage.get("name").and_then(Value::as_str).unwrap_or_default();
         if name == stage_name {
@@ -187,6 +190,14 @@ fn apply_override(
             return Ok(());
         }
         names.push(name.to_string());
+        if stage.get("processor").and_then(Value::as_str) == Some("allocation") {
+            allocation = Some(stage);
+        }
+    }
+    // The caps file adds that stage later, with the allocation's settings of this group.
+    if let Some(stage) = allocation.filter(|_| stage_name == BALANCE_STAGE) {
+        stage.insert(key.into(), value);
+        return Ok(());
     }
     Err(PlanError::new(format!(
         "--set {key}: unknown stage {stage_name:?}; expected one of {}",

@@ -185,3 +185,41 @@ fn an_added_cap_replaces_no_cap_of_a_later_stage() {
     previous.workflow.stages = stages;
     assert_eq!(read_successor("farm,North,9\n", Some(&previous)).workflow.parameters.len(), 3);
 }
+
+#[test]
+fn allotments_become_parameters_and_a_stage_that_keeps_the_balances() {
+    let caps = "group_by,group,cap_m3,Allotment (m³),Resets,used_m3\nfarm,Old Mill,none,900,daily 06:00,12\nfarm,Mean Creek,3,,,";
+    let workflow = read_district(&format!("{STAGE}balance.state_version = 2"), caps).unwrap().workflow;
+    let parameters =
+        Vec::from_iter(workflow.parameters.iter().map(|field| (field.name.as_str(), field.default)));
+    assert_eq!(parameters, [("allotment_farm_old_mill", Some(900.0)), ("cap_farm_mean_creek", Some(3.0))]);
+    let [name, resets, label] =
+        ["allotment_farm_old_mill", "daily 06:00", "Old Mill"].map(|text| Setting::Text(text.into()));
+    let group =
+        Setting::List(vec![name, Setting::Vector([0.0, 1.0].into()), resets, label, Setting::Number(12.0)]);
+    let balance = &workflow.stages[1];
+    assert_eq!(
+        (balance.name.as_str(), &balance.settings["groups"]),
+        ("balance", &Setting::List(vec![group]))
+    );
+    assert_eq!(
+        (&balance.settings["state_version"], workflow.stages[0].settings.len()),
+        (&Setting::Number(2.0), 1)
+    );
+}
+
+#[test]
+fn a_bad_allotment_is_named() {
+    for (table, expected) in [
+        ("allotment_m3\ncanal,1,5,100", "needs a column resets"),
+        ("allotment_m3,resets\ncanal,1,5,100,fortnightly", "expected never, every 12h"),
+        ("allotment_m3,resets\ncanal,1,5,,daily", "allotment_m3 is empty"),
+        ("allotment_m3,resets\ncanal,1,5,-1,daily", "allotment_m3"),
+        ("Seasonal allotment\ncanal,1,5,100", "allotment_m3"),
+    ] {
+        assert_error(
+            read_district(STAGE, &format!("group_by,group,cap_m3,{table}")).unwrap_err(),
+            &["caps.csv", expected],
+        );
+    }
+}

@@ -6,6 +6,7 @@ pub mod allocation;
 mod ball;
 mod counts;
 mod extrema;
+mod grouping;
 mod moments;
 mod regression;
 mod selection;
@@ -18,6 +19,7 @@ pub use self::ball::Ball;
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.register("allocation", allocation::AllocationFactory);
+    registry.register("allotment", allocation::build_allotment);
     registry.register("sum", moments::build_sum);
     registry.register("mean", moments::build_mean);
     registry.register("variance", moments::build_variance);

@@ -11,6 +11,7 @@ use nexmoor_core::stage::{
 };
 
 use super::Ball;
+use super::grouping::{Grouping, build_grouped};
 use crate::samples::{check_element_count, check_weight_limits};
 
 /// The longest vector of an elementwise statistic, which keeps its term within one payload.
@@ -31,9 +32,8 @@ pub(super) trait Statistic: Send + Sync + Sized + 'static {
         certified_reason
     }
 
-    fn into_algorithm(self, settings: Settings<'_>) -> BuildResult {
-        settings.refuse_unknown_keys()?;
-        Ok(SingleSweep(self).into_algorithm(settings.get_spec()))
+    fn into_algorithm(self, mut settings: Settings<'_>) -> BuildResult {
+        build_grouped(SingleSweep(self), Grouping::from_settings(&mut settings)?, &settings)
     }
 }
 

@@ -135,12 +135,37 @@ fn an_infeasible_cap_names_its_parameter_and_a_device_of_its_group() {
     let mut inputs = vec![Some(vec![0.25, 1.0, 0.1, 900.0]); 40];
     inputs[21] = Some(vec![0.25, 1.0, 500.0, 900.0]);
     inputs[35] = Some(vec![0.25, 1.0, 800.0, 900.0]);
-    let error = build_driver(&district, "").run_round(&inputs, &[5000.0, 60.0, 45.0].map(Some)).unwrap_err();
+    let error = build_driver(&district, "on_shortage = 'infeasible'")
+        .run_round(&inputs, &[5000.0, 60.0, 45.0].map(Some))
+        .unwrap_err();
     assert_eq!(error.reason, Reason::Infeasible);
     assert_eq!(
         error.message,
         "the minimums add up to 501.9, above cap_2 = 45; they fit without device 21 (minimum 500)"
     );
+}
+
+#[test]
+fn a_group_that_is_short_of_its_minimums_shares_its_cap_and_stops_no_other() {
+    let district = District { groups: vec![vec![0, 1, 2, 3, 4], vec![0, 1, 2], vec![0, 1], vec![3]] };
+    let inputs = [1.0, 3.0, 2.0, 1.0, 1.0].map(|minimum| Some(vec![0.25, 1.0, minimum, 5.0]));
+    for settings in [QUADRATIC, FAIRNESS] {
+        let driver = build_driver(&district, settings);
+        for (caps, expected_shares) in [
+            ([99.0, 99.0, 2.0, 0.0], [0.5, 1.5, 3.5, 0.0, 3.0]),
+            // The canal scales what its farm's cap has left.
+            ([99.0, 1.0, 2.0, 0.5], [0.125, 0.375, 0.5, 0.5, 3.0]),
+            ([2.5, 1.0, 2.0, 0.5], [0.125, 0.375, 0.5, 0.5, 1.0]),
+        ] {
+            let run = driver.run_round(&inputs, &caps.map(Some)).unwrap();
+            for (estimate, expected) in run.estimates.iter().zip(expected_shares) {
+                let is_close = (estimate.values[0] - expected).abs() <= estimate.absolute_error + 1e-15;
+                assert!(is_close && estimate.relative_error < 1e-6, "{caps:?}: {:?}", run.estimates);
+            }
+        }
+        let error = driver.run_round(&inputs, &[2.4, 1.0, 2.0, 0.5].map(Some)).unwrap_err();
+        assert_eq!(error.reason, Reason::Infeasible);
+    }
 }
 
 #[test]

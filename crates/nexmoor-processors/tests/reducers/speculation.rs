@@ -427,7 +427,8 @@ fn all_kinds_of_readings_settle_under_caps() {
 fn a_cap_below_the_minimums_is_named_without_a_retry() {
     let (inputs, district) =
         (sample_valley(11), District { groups: vec![(0..100).collect(), (20..70).collect()] });
-    let valley = Valley::new(&district.build_workflow(QUADRATIC), Problem::build_aquifer(SIDE, "direct"));
+    let workflow = district.build_workflow("on_shortage = 'infeasible'");
+    let valley = Valley::new(&workflow, Problem::build_aquifer(SIDE, "direct"));
     let quota = compute_quota(&inputs, 0.5);
     let guess = valley.forecast_guess(None, &inputs, quota);
     let error = valley.pipeline.run_round(&inputs, &[Some(quota), Some(1.0)], &[guess]).unwrap_err();

@@ -236,3 +236,28 @@ fn statistics_read_an_upstream_stage_with_its_error() {
         run_after_allocation(&format!("processor = 'count'\nat_least = {}", largest.values[0]));
     assert!(largest.absolute_error > 0.0 && at_threshold.relative_error > 1e-6, "{at_threshold:?}");
 }
+
+#[test]
+fn each_device_gets_the_statistic_of_its_own_group() {
+    let inputs = sample_inputs(0, 700);
+    // The last devices are in no group, and form one of their own.
+    let groups = Vec::from_iter(
+        (0..12).map(|group| Vec::from_iter((0..700).filter(|index| (index / 60).min(11) == group))),
+    );
+    let items = Vec::from_iter(
+        groups[..11].iter().enumerate().map(|(index, devices)| format!("['g{index}', {devices:?}]")),
+    );
+    for (processor, max_phase_count) in
+        [("mean", 0), ("variance", 0), ("max", 0), ("count", 0), ("trimmed_mean", 1)]
+    {
+        let run =
+            run_stage(processor, &format!("field = 'x'\ngroup_by = [{}]", items.join(",")), &inputs).unwrap();
+        assert!(run.sweeps.len() <= max_phase_count, "{processor}: {:?}", run.sweeps);
+        for devices in &groups {
+            let own = run_stage(processor, "field = 'x'", &inputs[devices[0]..][..devices.len()]).unwrap();
+            let mut errors =
+                devices.iter().map(|device| run.estimates[*device].values[0] - own.estimates[0].values[0]);
+            assert!(errors.all(|error| error.abs() < 1e-14), "{processor}: {devices:?}");
+        }
+    }
+}

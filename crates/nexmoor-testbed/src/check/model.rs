@@ -32,12 +32,15 @@ pub(crate) struct Model<'a> {
     faults_by_node: Vec<Vec<&'a Fault>>,
 }
 
-/// Returns the central solver for `workflow`, which must be the irrigation workflow, with any methods and limits.
+/// Returns the central solver for `workflow`, which must be the irrigation workflow, with any methods and limits,
+/// and without state between cycles.
 pub fn build_solver(workflow: &Workflow) -> Result<CentralSolver, CheckError> {
     let get_setting = |index: usize, key: &str| workflow.stages.get(index)?.settings.get(key);
     let is_irrigation = workflow.inputs.iter().map(|field| field.name.as_str()).eq(INPUT_NAMES)
         && workflow.stages.iter().map(|stage| stage.name.as_str()).eq(STAGE_NAMES)
         && workflow.parameters.iter().map(|field| field.name.as_str()).eq(["quota_m3"])
+        && !workflow.has_state()
+        && get_setting(0, "group_by").is_none()
         && get_setting(1, "ramp_width") == Some(&Setting::Number(RAMP_WIDTH))
         && get_setting(2, "upstream_scale") == Some(&Setting::Number(-1.0));
     match (get_setting(2, "matrix"), get_setting(2, "constant")) {

@@ -120,6 +120,7 @@ pub(super) fn format_answer(answer: &AnswerReport) -> String {
     }
     let mut details: Vec<_> =
         [&answer.explanation, &answer.detail, &answer.remedy].into_iter().flatten().cloned().collect();
+    details.extend(answer.groups.iter().map(|(name, value)| format!("group {name}: {value}")));
     if let Some(input) = &answer.counted_input {
         let fields = Vec::from_iter(input.iter().map(|(name, value)| format!("{name}={value}")));
         details.push(format!("counted input: {}", fields.join(" ")));

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     import networkx
 
 RANGE_COLUMNS = ("min_head_m", "max_head_m")
+TRANSIENT_COLUMNS = ("storage_m2", "initial_head_m")
 
 
 class WellRow(NamedTuple):
@@ -51,7 +52,10 @@ class Source:
 
 @dataclass(frozen=True)
 class Aquifer:
-    """`matrix @ heads = recharge - withdrawals`, with heads in meters and flows in cubic meters per cycle."""
+    """`matrix @ heads = recharge - withdrawals`, with heads in meters and flows in cubic meters per cycle.
+
+    A transient aquifer adds `storage_m2 * (heads - previous heads)` to the left-hand side.
+    """
 
     matrix: Any
     recharge: NDArray[numpy.float64] = field(repr=False)
@@ -63,6 +67,10 @@ class Aquifer:
     period_s: float
     head_tolerance_m: float | None
     """By how much a valid head may differ from MODFLOW's, or None if the model is linear."""
+    storage_m2: NDArray[numpy.float64] | None = field(repr=False)
+    """The volume that each row releases per meter of fall, if the aquifer is transient."""
+    initial_heads_m: NDArray[numpy.float64] | None = field(repr=False)
+    """The heads of a transient aquifer before its first cycle."""
     _source: Source = field(repr=False)
 
     @property
@@ -79,10 +87,22 @@ class Aquifer:
             withdrawals[well.row] += well.share * allocations_m3.get(well.device, 0.0)
         return withdrawals
 
-    def compute_heads_m(self, allocations_m3: Mapping[Any, float]) -> NDArray[numpy.float64]:
-        """Returns the head at each row, as the mesh computes it from each device's allocation per cycle."""
-        inflows = self.recharge - self._compute_withdrawals_m3(allocations_m3)
-        return numpy.asarray(scipy.sparse.linalg.spsolve(self.matrix, inflows))
+    def compute_heads_m(
+        self, allocations_m3: Mapping[Any, float], previous_heads_m: NDArray[numpy.float64] | None = None
+    ) -> NDArray[numpy.float64]:
+        """Returns the head at each row, as the mesh computes it from each device's allocation per cycle.
+
+        A transient aquifer takes one step from `previous_heads_m`, by default the initial heads.
+        """
+        matrix, inflows = self.matrix, self.recharge - self._compute_withdrawals_m3(allocations_m3)
+        if self.storage_m2 is not None and self.initial_heads_m is not None:
+            matrix = matrix + scipy.sparse.diags_array(self.storage_m2)
+            inflows += self.storage_m2 * (
+                self.initial_heads_m if previous_heads_m is None else previous_heads_m
+            )
+        elif previous_heads_m is not None:
+            raise ValueError("previous_heads_m is set, but the aquifer was imported without transient=True")
+        return numpy.asarray(scipy.sparse.linalg.spsolve(matrix, inflows))
 
     def is_in_range(self, allocations_m3: Mapping[Any, float]) -> bool:
         """Returns whether the mesh would settle the heads for these allocations."""
@@ -91,6 +111,10 @@ class Aquifer:
 
     def measure_error_m(self, allocations_m3: Mapping[Any, float]) -> float:
         """Runs MODFLOW with these allocations, and returns the largest difference from `compute_heads_m`."""
+        if self.storage_m2 is not None:
+            raise ValueError(
+                "the aquifer is transient; measure the error of an import without transient=True"
+            )
         expected = self._source.compute_heads_m(self._compute_withdrawals_m3(allocations_m3))
         return float(numpy.abs(self.compute_heads_m(allocations_m3) - expected).max())
 
@@ -98,10 +122,12 @@ class Aquifer:
         """Returns the content of aquifer.mtx, recharge.csv and wells.csv."""
         recharges = map(self._format_row, range(len(self.cells)))
         wells = ({"node_id": well.device, "row": well.row + 1, "share": well.share} for well in self.wells)
+        transient_columns = () if self.storage_m2 is None else TRANSIENT_COLUMNS
         return {
             "aquifer.mtx": format_array(self.matrix, f" nexmoor format_version=1 period_s={self.period_s}"),
             "recharge.csv": format_table(
-                ["row", "recharge", "period_s", "head_tolerance_m", *RANGE_COLUMNS], recharges
+                ["row", "recharge", "period_s", "head_tolerance_m", *RANGE_COLUMNS, *transient_columns],
+                recharges,
             ),
             "wells.csv": format_table(["node_id", "row", "share"], wells),
         }
@@ -109,6 +135,9 @@ class Aquifer:
     def _format_row(self, row: int) -> dict[str, object]:
         limits = zip(RANGE_COLUMNS, self.valid_heads_m[row], strict=True)
         cells = {column: float(limit) for column, limit in limits if numpy.isfinite(limit)}
+        if self.storage_m2 is not None and self.initial_heads_m is not None:
+            values = float(self.storage_m2[row]), float(self.initial_heads_m[row])
+            cells |= zip(TRANSIENT_COLUMNS, values, strict=True)
         if self.head_tolerance_m is not None:
             cells["head_tolerance_m"] = float(self.head_tolerance_m)
         return {"row": row + 1, "recharge": float(self.recharge[row]), "period_s": self.period_s, **cells}

@@ -46,6 +46,10 @@ class Equations:
     """Whether the cell's transmissivity follows its saturated thickness."""
     has_convertible_storage: NDArray[numpy.bool_]
     """Whether the cell's storage changes when the head crosses its top."""
+    storages: NDArray[numpy.float64]
+    """The volume that the cell releases per unit of a fall of its head."""
+    start_heads: NDArray[numpy.float64]
+    """The heads before a transient time step, or else `heads`."""
 
     @property
     def is_dry(self) -> NDArray[numpy.bool_]:

@@ -56,6 +56,25 @@ def check_shares(wells: Iterable[WellRow]) -> None:
             )
 
 
+def check_transient_model(model: FlowModel, equations: Equations, condense: bool | None) -> None:
+    if condense:
+        raise ModflowError("condense is True, but a transient aquifer needs the storage of every cell")
+    if model.has_compaction():
+        raise ModflowError("transient is True, but the storage of the CSUB package is not supported")
+    if not equations.storages.any():
+        raise ModflowError("transient is True, but the model has no storage; add a STO package")
+
+
+def check_start_heads(model: FlowModel, equations: Equations, ranges: Vector) -> None:
+    heads, (minimums, maximums) = equations.start_heads, ranges.T
+    if len(rows := numpy.flatnonzero((heads < minimums) | (heads > maximums))):
+        raise ModflowError(
+            f"cell {model.get_cell(equations.nodes[rows[0]])} starts at the head {heads[rows[0]]:g}, outside its "
+            f"valid range from {minimums[rows[0]]:g} to {maximums[rows[0]]:g}; shorten the first time step of "
+            "stress_period, or import a steady stress period"
+        )
+
+
 def condense_system(
     matrix: Any, inflows: Vector, ranges: Vector, kept_rows: NDArray[numpy.int_]
 ) -> tuple[Any, Vector, Vector]:
@@ -85,6 +104,7 @@ def import_model(
     wells: Iterable[Well],
     *,
     stress_period: int = 0,
+    transient: bool = False,
     period_s: float = 300.0,
     length_unit: str | None = None,
     time_unit: str | None = None,
@@ -97,6 +117,8 @@ def import_model(
 ) -> Aquifer:
     """Imports the first time step of `stress_period`, from 0, linearized at MODFLOW's solution.
 
+    With `transient`, each cycle is a time step with the model's storage, from the heads at the start of a transient
+    `stress_period` or from the solution of a steady one.
     `period_s` is the workflow's cycle length, in which each allocation is pumped. `length_unit` and `time_unit`
     are for a model that declares none. With `replace_wells`, the allocations replace the model's own extraction
     in the cells where devices pump, and otherwise add to it. `condense` keeps only the rows of the wells' cells;
@@ -132,8 +154,11 @@ def import_model(
             "would not follow the allocation; move it to a package without MOVER, or pass replace_wells=False"
         )
     replaced_pumping_m3 = unit_flow_m3 * equations.pumping_rates * is_replaced
-    matrix = unit_flow_m3 / unit_length_m * equations.matrix
-    recharge = unit_flow_m3 * equations.inflows + replaced_pumping_m3
+    if transient:
+        check_transient_model(model, equations, condense)
+    system = model.compute_steady_equations() if transient else equations
+    matrix = unit_flow_m3 / unit_length_m * system.matrix
+    recharge = unit_flow_m3 * system.inflows + replaced_pumping_m3
 
     kept_rows = numpy.unique([well.row for well in well_rows])
     has_well = numpy.isin(rows, kept_rows) | (equations.pumping_rates > 0)
@@ -176,7 +201,9 @@ def import_model(
             head_tolerance,
         )
         ranges = intersect_ranges(ranges, well_ranges)
-    if condense is None:
+    if transient:
+        check_start_heads(model, equations, ranges)
+    elif condense is None:
         device_count = len({well.device for well in well_rows})
         condense = len(rows) > MAX_ROWS_PER_DEVICE * device_count and len(kept_rows) ** 2 < matrix.nnz
     if condense and len(kept_rows) < len(rows):
@@ -191,6 +218,8 @@ def import_model(
         unit_length_m * ranges,
         float(period_s),
         head_tolerance_m,
+        unit_length_m**2 * equations.storages if transient else None,
+        unit_length_m * equations.start_heads if transient else None,
         Source(
             model,
             equations.nodes[rows],

@@ -134,3 +134,8 @@ class FlowModel:
         """Runs the model with `added_inflows`, by node number, from the start of the stress period."""
         period = self._stress_period
         return build_equations(self._run_copy("worker.py", period, added_inflows, period))
+
+    def compute_steady_equations(self) -> Equations:
+        """Returns the equations of `compute_equations` without their storage term."""
+        period = self._stress_period
+        return build_equations(self._run_copy("worker.py", f"{period},steady", {}, period))

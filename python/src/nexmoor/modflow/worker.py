@@ -1,7 +1,8 @@
 """Runs a simulation in MODFLOW's shared library, and saves the equations of one time step.
 
 This is a process of its own because the library exits on an input error.
-Usage: worker.py LIBRARY OUTPUT_PATH MODEL STRESS_PERIOD, in the simulation's directory.
+Usage: worker.py LIBRARY OUTPUT_PATH MODEL STRESS_PERIOD[,steady], in the simulation's directory. With `steady`, the saved
+equations lack the storage term.
 """
 
 import itertools
@@ -194,7 +195,24 @@ def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, An
     }
 
 
-def save_equations(library: str, output_path: str, model: str, stress_period: str) -> None:
+def compute_storages(modflow: XmiWrapper, model: str, heads: Any) -> Any:
+    """Returns the volume that each cell releases per unit of a fall from `heads`."""
+    if not modflow.get_value(f"{model}/INSTO")[0]:
+        return numpy.zeros(len(heads))
+    tops, bottoms, areas, specific_storages, yields, cell_types = (
+        modflow.get_value(f"{model}/{name}")
+        for name in ("DIS/TOP", "DIS/BOT", "DIS/AREA", "STO/SS", "STO/SY", "STO/ICONVERT")
+    )
+    is_coefficient, is_confined_only = (
+        modflow.get_value(f"{model}/STO/{name}")[0] for name in ("ISTOR_COEF", "ICONF_SS")
+    )
+    elastic = specific_storages * (1 if is_coefficient else tops - bottoms)
+    saturations = 0 if is_confined_only else ((heads - bottoms) / (tops - bottoms)).clip(0, 1)
+    return areas * numpy.where((cell_types != 0) & (heads <= tops), yields + saturations * elastic, elastic)
+
+
+def save_equations(library: str, output_path: str, model: str, options: str) -> None:
+    stress_period, _, mode = options.partition(",")
     modflow = XmiWrapper(library)
     modflow.initialize()
     solution_id = int(modflow.get_value(f"{model}/IDSOLN")[0])
@@ -203,6 +221,11 @@ def save_equations(library: str, output_path: str, model: str, stress_period: st
     has_all_nodes = modflow.get_value(f"{model}/DIS/NODESUSER")[0] == len(heads)
     has_storage = modflow.get_value(f"{model}/INSTO")[0] and not modflow.get_value(f"{model}/ISS")[0]
     storage_types = modflow.get_value(f"{model}/STO/ICONVERT") if has_storage else numpy.zeros(len(heads))
+    start_heads = modflow.get_value(f"{model}/XOLD") if has_storage else heads
+    if mode == "steady":
+        # The library formulates the equations at the current heads, and only then changes those.
+        modflow.get_value_ptr(f"{model}/ISS")[0] = 1
+        modflow.solve(solution_id)
     boundaries = list_boundaries(modflow, model)
     numpy.savez(
         output_path,
@@ -213,6 +236,8 @@ def save_equations(library: str, output_path: str, model: str, stress_period: st
         bottoms=modflow.get_value(f"{model}/DIS/BOT"),
         is_convertible=modflow.get_value(f"{model}/NPF/ICELLTYPE") != 0,
         has_convertible_storage=storage_types != 0,
+        storages=compute_storages(modflow, model, heads),
+        start_heads=start_heads,
         **summarize_boundaries(boundaries, heads),
         **summarize_routed_flows(boundaries, heads),
         **read_system(modflow, model, f"SLN_{solution_id}", heads),

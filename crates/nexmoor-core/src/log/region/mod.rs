@@ -328,12 +328,13 @@ impl RegionLeader {
             self.announce_takeover(runtime);
         }
         if is_first && runtime.find_next_state(self.region).is_some() {
-            // A round or a switch that waits for the state is urgent. Otherwise that batch leaves the radio to the binding round.
+            // A round or a switch that waits for the state is urgent. Otherwise that batch leaves the radio to the outcomes.
+            let margin = runtime.environment.timing.get_round_time();
             if runtime.is_binding_held
                 || runtime.get_latest_proposal().get_header().is_some_and(|header| header.state.is_pending())
             {
                 self.collector.request_state_batch(runtime.environment.now, RoundTrigger::Urgent);
-            } else if !runtime.transport.poll_binding_round(&mut runtime.environment) {
+            } else if !runtime.transport.poll_binding_margin(&mut runtime.environment, margin) {
                 self.collector.request_state_batch(runtime.environment.now, RoundTrigger::Background);
             }
         }

@@ -1,6 +1,7 @@
 //! Reads caps.csv, which limits the total allocation of groups of devices that a column of nodes.csv defines.
 //!
 //! Each row becomes a workflow parameter, whose default is the row's cap, and an item of the stage's `caps`.
+//! A row's allotment becomes another parameter, and a group of a stage that keeps the balances.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
@@ -8,6 +9,7 @@ use std::path::Path;
 use nexmoor_core::manifest::{Manifest, ParameterField, Setting, StageSpec, Workflow};
 
 use super::Topology;
+use super::allotments::{build_balance_stage, list_allotment_columns, read_allotment};
 use super::groups::{Group, check_every_cell, list_groups};
 use crate::files::{
     Column, Row, Table, TableReader, find_input_file, find_optional_file, normalize_label, quote_text,
@@ -17,7 +19,7 @@ use crate::{PlanError, build_group_key, format_list};
 
 const DEFAULT_FILE_NAME: &str = "caps.csv";
 /// The `cap_m3` of a group that is meant to have no cap.
-const NO_CAP: &str = "none";
+pub(super) const NO_CAP: &str = "none";
 
 /// Returns a name such as `cap_farm_north_field`.
 fn build_parameter_name(column: &str, group: &str) -> String {
@@ -44,13 +46,15 @@ fn check_default_name(row: &Row, column: &str, groups: &[Group], index: usize) -
 /// those of `omitted_stages`.
 fn list_caps<'a>(manifest: &'a Manifest, omitted_stages: &[String]) -> Vec<(&'a str, Vec<&'a str>)> {
     let stages = manifest.workflow.stages.iter().filter(|stage| !omitted_stages.contains(&stage.name));
-    let settings = stages.filter_map(|stage| match stage.settings.get("caps")? {
-        Setting::List(caps) => Some(caps),
-        _ => None,
+    let settings = stages.filter_map(|stage| {
+        match stage.settings.get(if stage.processor == "allotment" { "groups" } else { "caps" })? {
+            Setting::List(caps) => Some(caps),
+            _ => None,
+        }
     });
     let caps = settings.flatten().filter_map(|cap| {
         let Setting::List(items) = cap else { return None };
-        let [Setting::Text(name), Setting::Vector(indexes)] = &items[..] else { return None };
+        let [Setting::Text(name), Setting::Vector(indexes), ..] = &items[..] else { return None };
         let devices = indexes.iter().filter_map(|index| manifest.devices.get(*index as usize));
         Some((name.as_str(), devices.map(|device| device.name.as_str()).collect()))
     });
@@ -93,6 +97,7 @@ impl Topology<'_> {
             reader.add_note(&path, &[], "ignored, as the workflow has no allocation stage");
         }
         let stage_names = Vec::from_iter(stages.iter().map(|stage| stage.name.clone()));
+        let mut balance_stages = Vec::new();
         for (stage_index, stage) in stages.into_iter().enumerate() {
             let path = match stage.settings.get("caps") {
                 Some(Setting::Text(name)) => find_input_file(directory, name)?,
@@ -111,7 +116,8 @@ impl Topology<'_> {
             let columns = ["group_by", "group"].map(Column::new_name).into_iter();
             let columns =
                 columns.chain([Column::new_number("cap_m3"), Column::new_name("parameter").make_optional()]);
-            let mut table = reader.read_table_with_summary_rows(&path, columns)?;
+            let mut table =
+                reader.read_table_with_summary_rows(&path, columns.chain(list_allotment_columns()))?;
             table.check_title_rows(|_| true)?;
             // A row with a group is a cap, even if that group's name resembles `Total`.
             let caps = table
@@ -122,23 +128,36 @@ impl Topology<'_> {
             table.remove_summary_rows(|cell| names.contains(cell));
             // The files of the later stages have yet to add their parameters.
             let previous_caps = previous.map(|manifest| list_caps(manifest, &stage_names[stage_index + 1..]));
-            let caps =
+            let [caps, allotments] =
                 self.read_cap_table(&table, &mut workflow.parameters, previous_caps.unwrap_or_default())?;
-            if caps.is_empty() {
+            if caps.is_empty() && allotments.is_empty() {
                 table.add_note("the file has no cap, so only the quota applies".into());
             }
             stage.settings.insert("caps".into(), Setting::List(caps));
+            if !allotments.is_empty() {
+                balance_stages.push((path, build_balance_stage(stage, stage_count, allotments)));
+            }
+        }
+        for (path, stage) in balance_stages {
+            if workflow.find_stage_index(&stage.name).is_some() {
+                let message = format!(
+                    "the allotments need the stage name {}; rename that stage of the workflow",
+                    stage.name
+                );
+                return Err(PlanError::from_file(&path, message));
+            }
+            workflow.stages.push(stage);
         }
         Ok(())
     }
 
-    /// Appends each cap's parameter to `parameters`, and returns its name with the indexes of the group's devices.
+    /// Appends the parameter of each cap and each allotment to `parameters`, and returns the settings' items of both.
     fn read_cap_table(
         &mut self,
         table: &Table,
         parameters: &mut Vec<ParameterField>,
         previous_caps: Vec<(&str, Vec<&str>)>,
-    ) -> Result<Vec<Setting>, PlanError> {
+    ) -> Result<[Vec<Setting>; 2], PlanError> {
         let mut columns = Vec::new();
         for row in table.get_rows() {
             let column = row.get_text("group_by")?.to_lowercase();
@@ -160,7 +179,8 @@ impl Topology<'_> {
             check_every_cell(&self.nodes_table, column, |name| keys.contains(&build_group_key(name)))?;
             partitions.insert(column, (list_groups(&self.nodes_table, column)?, BTreeSet::new()));
         }
-        let (mut caps, mut derived_caps) = (Vec::new(), Vec::new());
+        let (mut limits, mut derived_caps) = ([Vec::new(), Vec::new()], Vec::new());
+        let has_one_column = partitions.len() == 1;
         for (row, column) in table.get_rows().zip(&columns) {
             let Some((groups, listed_indexes)) = partitions.get_mut(column) else { continue };
             let name = normalize_label(row.get_name("group")?);
@@ -168,20 +188,33 @@ impl Topology<'_> {
             let index = groups.iter().position(|group| group.key == key).ok_or_else(|| {
                 row.build_error(format!("no device in nodes.csv has the {column} {}", quote_text(&name)))
             })?;
-            let parameter = read_parameter(&row, column, &name)?;
+            let cap_name = row
+                .get_optional_text("parameter")
+                .map_or_else(|| build_parameter_name(column, &name), String::from);
+            let label = if has_one_column {
+                groups[index].name.clone()
+            } else {
+                format!("{column} {}", groups[index].name)
+            };
+            let cap = read_parameter(&row, &cap_name)?.map(|parameter| (parameter, Vec::new()));
             listed_indexes.insert(index);
-            let Some(parameter) = parameter else { continue };
-            if row.get_optional_text("parameter").is_none() {
-                check_default_name(&row, column, groups, index)?;
-                let devices = groups[index].devices.iter().map(|device| self.devices[*device].name.as_str());
-                derived_caps.push((row, parameter.name.clone(), HashSet::from_iter(devices)));
+            for (items, limit) in limits.iter_mut().zip([cap, read_allotment(&row, &cap_name, label)?]) {
+                let Some((parameter, details)) = limit else { continue };
+                if row.get_optional_text("parameter").is_none() {
+                    check_default_name(&row, column, groups, index)?;
+                    let devices =
+                        groups[index].devices.iter().map(|device| self.devices[*device].name.as_str());
+                    derived_caps.push((row, parameter.name.clone(), HashSet::from_iter(devices)));
+                }
+                let devices = groups[index].devices.iter().map(|device| *device as f64).collect();
+                items.push(Setting::List(
+                    [vec![Setting::Text(parameter.name.clone()), Setting::Vector(devices)], details].concat(),
+                ));
+                parameters.push(parameter);
+                check_parameter_names(parameters).map_err(|error| {
+                    row.build_error(format!("{error}; a column parameter overrides the name"))
+                })?;
             }
-            let devices = groups[index].devices.iter().map(|device| *device as f64).collect();
-            caps.push(Setting::List(vec![Setting::Text(parameter.name.clone()), Setting::Vector(devices)]));
-            parameters.push(parameter);
-            check_parameter_names(parameters).map_err(|error| {
-                row.build_error(format!("{error}; a column parameter overrides the name"))
-            })?;
         }
         for (column, (groups, listed_indexes)) in &partitions {
             check_unlisted_groups(column, groups, listed_indexes)?;
@@ -194,22 +227,20 @@ impl Topology<'_> {
                 check_replaced_caps(&row, &name, &devices, &removed_caps)?;
             }
         }
-        Ok(caps)
+        Ok(limits)
     }
 }
 
 /// Returns the row's cap as a parameter, or `None` if the row states that its group has no cap.
-fn read_parameter(row: &Row, column: &str, group: &str) -> Result<Option<ParameterField>, PlanError> {
+fn read_parameter(row: &Row, name: &str) -> Result<Option<ParameterField>, PlanError> {
     if row.get_raw_text("cap_m3").eq_ignore_ascii_case(NO_CAP) {
         return Ok(None);
     }
-    let name =
-        row.get_optional_text("parameter").map_or_else(|| build_parameter_name(column, group), String::from);
     let cap = row.get_number("cap_m3")?;
     if cap < 0.0 {
         return Err(row.build_error(format!("cap_m3 is {cap}; it must be at least 0")));
     }
-    Ok(Some(ParameterField { name, minimum: 0.0, maximum: f64::INFINITY, default: Some(cap) }))
+    Ok(Some(ParameterField { name: name.into(), minimum: 0.0, maximum: f64::INFINITY, default: Some(cap) }))
 }
 
 /// Refuses a group without a row, which could be a misspelling of a capped one. `listed_indexes` are those with a row.

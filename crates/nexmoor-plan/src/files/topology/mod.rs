@@ -1,6 +1,8 @@
 //! Reads nodes.csv and links.csv into a connected mesh.
 
+mod allotments;
 mod caps;
+mod group_by;
 mod groups;
 mod links;
 mod nodes;

@@ -37,6 +37,8 @@ pub(super) struct Candidates<'a> {
     pub plan_regions: &'a dyn Fn() -> Result<PlannedBlocks, String>,
     /// Whether few exchanges between neighbors solve it.
     pub is_local: bool,
+    /// Whether a stage reads the result in the next cycle. An abandoned iteration would leave it an older one.
+    pub has_feedback: bool,
 }
 
 /// How a round starts. It turns to the direct method after `max_failure_count` failed checks.
@@ -139,6 +141,9 @@ pub(super) fn select_method(
 ) -> Result<(Choice, String), String> {
     let (choice, reason) = match options.method {
         Method::Direct => (Choice::Direct, "direct, as set"),
+        Method::Auto if candidates.has_feedback => {
+            (Choice::Direct, "direct, as a stage reads the previous result")
+        }
         Method::Auto => select_automatically(mesh, times, candidates),
         Method::Jacobi => return select_units(mesh, options.unit, times, candidates),
         Method::BlockJacobi => {

@@ -186,11 +186,14 @@ pub(super) fn build_plan(
     };
     let plan_blocks =
         |has_shard_units| plan_block_jacobi(mesh, &model, system, (has_shard_units, options.overlap), jacobi);
+    let workflow = &mesh.get_manifest().workflow;
     let candidates = Candidates {
         devices: check_message_sizes(mesh, system),
         plan_shards: &|| plan_blocks(can_host_shards(mesh, system)),
         plan_regions: &|| plan_blocks(false),
         is_local: residual_gain <= MAX_LOCAL_GAIN,
+        has_feedback: (workflow.find_stage_index(&spec.name))
+            .is_some_and(|index| workflow.list_previous_readers(index).next().is_some()),
     };
     let (choice, reason) =
         select_method(mesh, options, &times, candidates).map_err(|cause| refuse_method(&cause))?;

@@ -4,6 +4,7 @@
 //! in the price. The phases find the price at which the total meets the quota. Since all shares move in the same
 //! direction with the price, no share is further from its optimum than the total is from the quota.
 
+mod allotments;
 mod bisection;
 mod bracket;
 mod breakpoints;
@@ -29,11 +30,13 @@ use nexmoor_core::Mesh;
 use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::{Algorithm, Factory, Reducer, SettingError, Settings, Speculation};
 
+pub(super) use self::allotments::build_allotment;
 use self::bisection::Bisection;
 use self::breakpoints::BreakpointSearch;
 use self::caps::{CappedAllocation, CappedSpeculation};
 pub use self::cost::{BuiltInCost, ConvexCost};
 use self::groups::GroupTree;
+pub(super) use self::groups::parse_devices;
 use self::infeasibility::DiagnosedAllocation;
 pub use self::problem::Claim;
 use self::problem::Problem;

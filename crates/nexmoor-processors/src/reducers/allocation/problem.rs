@@ -1,10 +1,12 @@
 //! The settings of an allocation, and each contributor's claim under them.
 
 use alloc::format;
+use alloc::vec::Vec;
 
 use nexmoor_core::Reason;
 use nexmoor_core::stage::{Bounded, Context, Member, Operand, SettingError, Settings, StageError};
 
+use super::allotments::decode_balances;
 use super::curtailment::Curtailment;
 use super::groups::GroupTree;
 use crate::reducers::Ball;
@@ -104,9 +106,31 @@ impl Problem {
         Ok(limits.map(|limit| Bounded { value: factor * limit.value, ..limit }))
     }
 
-    /// Returns this round's cap of `group`. That of the root group is the quota.
+    /// Returns this round's cap of `group`, apart from any allotment. That of the root group is the quota.
     pub(super) fn get_cap(&self, context: &Context<'_>, group: usize) -> Result<f64, StageError> {
         context.get_parameter(self.tree.groups[group].parameter_index)
+    }
+
+    /// Returns the smallest balance of each group in this round, which is infinite for one without an allotment.
+    pub(super) fn list_balances(&self, context: &Context<'_>) -> Result<Vec<f64>, StageError> {
+        let survey =
+            self.tree.allotment_stage.map(|index| context.state.surveys.get(index).cloned().flatten());
+        let balances =
+            survey.map(|survey| decode_balances(&survey.ok_or("the balances are missing")??)).transpose()?;
+        let get_balance = |position: &usize| {
+            balances.as_ref().and_then(|balances| balances.get(*position)).copied().unwrap_or(0.0)
+        };
+        Ok(self
+            .tree
+            .groups
+            .iter()
+            .map(|group| group.allotments.iter().map(get_balance).fold(f64::INFINITY, f64::min))
+            .collect())
+    }
+
+    /// Returns whether a cap of 0 leaves every share of its group at 0.
+    pub(super) fn closes_groups(&self) -> bool {
+        self.tree.scales_minimums && self.list_operand_limits()[1].0 >= 0.0
     }
 
     /// Returns whether the weight or a limit comes from an upstream stage.

@@ -16,6 +16,7 @@ use nexmoor_core::{Mesh, Reason};
 
 use self::buckets::{Buckets, Window, from_key, get_prefix, to_key};
 use super::Ball;
+use super::grouping::{Grouping, build_grouped};
 use super::statistic::{
     BuildResult, build_estimate, merge_elements, read_elements, require_operand, round_output,
 };
@@ -38,12 +39,15 @@ enum Goal {
 struct Selection {
     field: Operand,
     goal: Goal,
+    /// The budget of all windows, which is a group's share of [`TOTAL_BYTES`].
+    total_bytes: usize,
 }
 
 fn build_selection(mut settings: Settings<'_>, goal: Goal) -> BuildResult {
     let field = require_operand(&mut settings, "field", goal.get_max_element_count())?;
-    settings.refuse_unknown_keys()?;
-    Ok(Selection { field, goal }.into_algorithm(settings.get_spec()))
+    let grouping = Grouping::from_settings(&mut settings)?;
+    let total_bytes = TOTAL_BYTES / grouping.as_ref().map_or(1, Grouping::get_count);
+    build_grouped(Selection { field, goal, total_bytes }, grouping, &settings)
 }
 
 pub(super) fn build_quantile(mesh: &Mesh, spec: &StageSpec) -> BuildResult {
@@ -166,7 +170,7 @@ impl Reducer for Selection {
         left: Vec<Buckets>,
         right: Vec<Buckets>,
     ) -> Result<Vec<Buckets>, StageError> {
-        let largest_budget = (TOTAL_BYTES / left.len().max(1)).clamp(32, LISTING_BYTES);
+        let largest_budget = (self.total_bytes / left.len().max(1)).clamp(32, LISTING_BYTES);
         let mut value_counts = query.iter().map(|window| window.value_count as usize);
         merge_elements(left, right, |left, right| {
             let is_listed =

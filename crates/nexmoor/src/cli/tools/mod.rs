@@ -8,6 +8,7 @@ mod dashboard;
 mod demo;
 mod explain;
 mod generate;
+mod ignore_input;
 mod input_files;
 mod interruption;
 mod ledger;
@@ -46,6 +47,8 @@ enum Command {
     Suspend(suspend::Arguments),
     /// Count the inputs of suspended devices or farms again
     Resume(suspend::Arguments),
+    /// Make a device submit the mean in place of the readings of a stuck sensor
+    IgnoreInput(ignore_input::Arguments),
     /// Replace the daily key or the operator key of a plan, for `update-manifest` to spread
     RotateKey(rotate_key::Arguments),
     /// Pack new executables into a release, and sign it with the recovery key
@@ -90,6 +93,7 @@ impl Command {
             Self::Device(command) => command.run_command(context),
             Self::SetParameter(arguments) => set_parameter::run_command(arguments, context),
             Self::Suspend(arguments) => suspend::run_command(suspend::Change::Suspend, arguments, context),
+            Self::IgnoreInput(arguments) => ignore_input::run_command(arguments, context),
             Self::Resume(arguments) => suspend::run_command(suspend::Change::Resume, arguments, context),
             Self::RotateKey(arguments) => rotate_key::run_command(arguments, context),
             Self::SignRelease(arguments) => sign_release::run_command(arguments, context),

@@ -218,7 +218,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     progress.finish_and_clear();
 
     let options = CheckOptions { is_safety_only: true, requires_inputs: false, ..CheckOptions::default() };
-    let check_report = check_history(&scenario, &checked_events, &options).ok();
+    let check_report = check_history(&scenario, &checked_events, &options).ok().filter(|_| is_checkable);
     let history_violations = check_report.iter().flat_map(|report| &report.violations);
     let violations = (simulation.get_violations().iter().map(ToString::to_string))
         .chain(history_violations.map(|violation| violation.message.clone()));

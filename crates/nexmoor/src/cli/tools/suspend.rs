@@ -64,7 +64,9 @@ struct Summary {
 
 fn select_devices(arguments: &Arguments, devices: &[DeviceReport]) -> anyhow::Result<BTreeSet<DeviceName>> {
     for name in &arguments.devices {
-        ensure!(devices.iter().any(|device| device.name.0 == *name), "the mesh has no device named {name:?}");
+        let owner = name.rsplit_once(':').filter(|_| arguments.replace).map(|(device, _)| device);
+        let is_known = devices.iter().any(|device| device.name.0 == *name || Some(&*device.name.0) == owner);
+        ensure!(is_known, "the mesh has no device named {name:?}");
     }
     let farms: BTreeSet<_> =
         devices.iter().map(|device| &device.group).filter(|farm| !farm.is_empty()).collect();
@@ -76,7 +78,8 @@ fn select_devices(arguments: &Arguments, devices: &[DeviceReport]) -> anyhow::Re
     let is_selected = |device: &&DeviceReport| {
         arguments.devices.contains(&device.name.0) || selected_keys.contains(&build_group_key(&device.group))
     };
-    Ok(devices.iter().filter(is_selected).map(|device| device.name.clone()).collect())
+    let names = devices.iter().filter(is_selected).map(|device| device.name.clone());
+    Ok(names.chain(arguments.devices.iter().cloned().map(DeviceName)).collect())
 }
 
 pub(super) fn run_command(
@@ -121,10 +124,11 @@ pub(super) fn run_command(
             };
             let known =
                 Vec::from_iter(devices.iter().map(|device| &device.name).filter(|name| names.contains(name)));
-            // After a switch, a name that `devices` lacks may be an added device, not a retired one.
-            let added = names
-                .iter()
-                .filter(|name| manifest_version != status.manifest_version && !known.contains(name));
+            // After a switch, a name that `devices` lacks may be an added device, not a retired one. The items
+            // `DEVICE:FIELD` of `ignore-input` stay too.
+            let is_kept =
+                |name: &DeviceName| manifest_version != status.manifest_version || name.0.contains(':');
+            let added = names.iter().filter(|name| is_kept(name) && !known.contains(name));
             known.iter().copied().chain(added).map(ToString::to_string).collect()
         };
         let client = arguments.acknowledgment.configure_client(client)?;

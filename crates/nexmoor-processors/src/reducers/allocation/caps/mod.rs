@@ -31,7 +31,11 @@ use super::solution::{COARSE_TARGET_RATIO, bound_largest_share, build_share_esti
 use super::{BuiltInCost, Problem};
 use crate::reducers::Ball;
 
-/// The groups whose price range differs from their parent's, ascending, each with its range.
+/// An entry of a [`PriceTable`] at a group's index plus this has the factor of that group's shares.
+const FACTOR_OFFSET: usize = 256;
+
+/// The groups whose price range differs from their parent's, ascending, each with its range. The factors of the groups
+/// that are short of their minimums follow.
 #[derive(Default)]
 struct PriceTable {
     entries: Vec<(usize, PriceRange)>,
@@ -45,6 +49,29 @@ impl PriceTable {
             *range != tree.groups[*group].parent.map_or(PriceRange::ALL, |parent| ranges[parent])
         };
         Self { entries: ranges.iter().copied().enumerate().filter(differs_from_parent).collect() }
+    }
+
+    /// Appends the factor of each of `groups`, which ascend, that `find_factor` returns one for.
+    fn add_factors(
+        mut self,
+        groups: impl Iterator<Item = usize>,
+        find_factor: impl Fn(usize) -> Option<Ball>,
+    ) -> Self {
+        let build_entry = |group| {
+            let factor = find_factor(group)?;
+            Some((
+                FACTOR_OFFSET + group,
+                PriceRange { low: factor.get_lower_bound().max(0.0), high: factor.get_upper_bound() },
+            ))
+        };
+        self.entries.extend(groups.filter_map(build_entry));
+        self
+    }
+
+    fn find_factor(&self, group: usize) -> Option<Ball> {
+        let (_, PriceRange { low, high }) =
+            self.entries.iter().find(|(other, _)| *other == FACTOR_OFFSET + group)?;
+        Some(if low == high { Ball::from(*low) } else { Ball::from_interval(*low, *high) })
     }
 
     fn get_range(&self, tree: &GroupTree, group: usize) -> PriceRange {
@@ -81,8 +108,10 @@ impl CappedAllocation {
         Ok(if self.cost == BuiltInCost::Quadratic { Ramp { upper: claim.maximum, ..ramp } } else { ramp })
     }
 
+    /// Returns the smaller of each group's cap and balance.
     fn read_caps(&self, context: &Context<'_>) -> Result<Vec<f64>, StageError> {
-        (0..self.problem.tree.groups.len()).map(|group| self.problem.get_cap(context, group)).collect()
+        let balances = self.problem.list_balances(context)?.into_iter().enumerate();
+        balances.map(|(group, balance)| Ok(self.problem.get_cap(context, group)?.min(balance))).collect()
     }
 
     fn solve_mesh(
@@ -117,6 +146,7 @@ impl CappedAllocation {
         let is_lossless = table.is_some() && !curves.iter().any(IndexedCurve::has_clusters);
         let next_table = PriceTable::from_ranges(tree, &ranges);
         Ok(Step::from(if is_lossless || curves.iter().zip(&ranges).all(is_final) {
+            let next_table = next_table.add_factors(0..curves.len(), |group| solver.find_factor(group));
             NextStep::Done((next_table, bound_largest_share(context, total)))
         } else {
             NextStep::Sweep(Some(next_table))
@@ -205,6 +235,10 @@ impl Algorithm for CappedAllocation {
             let midpoint = (first + half_difference).get_midpoint();
             let distances = [first, second].map(|end| (end - midpoint).get_max_magnitude());
             share = midpoint.widen_by(distances[0].max(distances[1]));
+            share = match table.find_factor(tree.get_innermost_group(member.node)) {
+                Some(Ball::ZERO) => Ball::ZERO,
+                factor => factor.map_or(share, |factor| factor * ramp.lower),
+            };
         }
         Ok(build_share_estimate(context, share.to_bounded(), largest_share, "nested_caps"))
     }

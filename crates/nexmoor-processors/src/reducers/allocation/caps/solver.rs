@@ -22,6 +22,8 @@ pub(super) struct Solver<'a> {
     children: Vec<Vec<usize>>,
     /// The sum of the minimums of all the group's contributors.
     minimums: Vec<Ball>,
+    /// The factor by which the group's own cap has scaled those minimums, if it is below them.
+    factors: Vec<Option<Ball>>,
     /// Whether shares fall as the price rises.
     is_falling: bool,
 }
@@ -35,18 +37,32 @@ impl<'a> Solver<'a> {
     ) -> Self {
         let mut children = vec![Vec::new(); curves.len()];
         let mut minimums: Vec<Ball> = curves.iter().map(|curve| curve.minimum).collect();
+        let mut factors = vec![None; curves.len()];
         for (index, group) in tree.groups.iter().enumerate().rev() {
             if let Some(parent) = group.parent {
+                if tree.scales_minimums && caps[index] >= 0.0 && exceeds_cap(minimums[index], caps[index]) {
+                    let cap = Ball::from(caps[index]);
+                    factors[index] = Some(if caps[index] == 0.0 { cap } else { cap / minimums[index] });
+                    minimums[index] = cap;
+                }
                 children[parent].push(index);
                 minimums[parent] = minimums[parent] + minimums[index];
             }
         }
-        Self { tree, curves, caps, children, minimums, is_falling: cost.get_excess_sign() > 0.0 }
+        Self { tree, curves, caps, children, minimums, factors, is_falling: cost.get_excess_sign() > 0.0 }
     }
 
     /// Returns the smallest group whose minimums exceed its cap.
     pub(super) fn find_infeasible_group(&self) -> Option<usize> {
         (0..self.caps.len()).rfind(|group| exceeds_cap(self.minimums[*group], self.caps[*group]))
+    }
+
+    /// Returns the factor of the shares of the devices in `group`, if it or an ancestor is short of its minimums.
+    pub(super) fn find_factor(&self, group: usize) -> Option<Ball> {
+        self.tree
+            .list_path(group)
+            .filter_map(|group| self.factors[group])
+            .reduce(|product, factor| product * factor)
     }
 
     /// Returns the prices at which shares are largest and smallest.

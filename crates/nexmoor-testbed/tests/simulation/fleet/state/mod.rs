@@ -1,12 +1,15 @@
-//! State between cycles: a transient aquifer with curtailment, against a central time-stepping solver.
+//! State between cycles. This module has a transient aquifer with curtailment, and its central time-stepping solver.
 
+mod allotments;
 mod aquifer;
+mod previous_values;
+mod sensors;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Setting, SparseMatrix};
+use nexmoor_core::manifest::{Setting, SparseMatrix, Workflow};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_plan::{Deployment, StageBuilder, WorkflowBuilder};
 use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
@@ -30,7 +33,7 @@ fn get_demand(row: usize) -> f64 {
     1.0 + (row % 5) as f64
 }
 
-/// Returns a ring of devices in several regions. Device `k` pumps at row `k`.
+/// Returns the aquifer, in which device `k` pumps at row `k`.
 fn create_scenario(method: &str) -> Scenario {
     let count = ROW_COUNT as u32;
     let entries = (0..count).flat_map(|row| {
@@ -62,14 +65,20 @@ fn create_scenario(method: &str) -> Scenario {
         0.0..=1e4,
         Some(1e3),
     );
-    let mut workflow = builder.add_stage(allocation).add_stage(groundwater).build().unwrap();
+    let workflow = builder.add_stage(allocation).add_stage(groundwater).build().unwrap();
+    Scenario::new(build_deployment(workflow)).add_readings(0, |index| vec![get_demand(index as usize)])
+}
+
+/// Returns a ring of devices in several regions.
+fn build_deployment(mut workflow: Workflow) -> Deployment {
     (workflow.policy.period, workflow.policy.input_window) =
         (Duration::from_secs_f64(PERIOD_S), Duration::from_secs(5));
     workflow.policy.region_size = 16;
+    let count = ROW_COUNT as u32;
     let edges = (0..count).flat_map(|index| [1, 2, 3].map(|step| (index, (index + step) % count)));
     let mut deployment = Deployment::from_edges(count, edges, workflow);
     deployment.layout.cell_size = 5;
-    Scenario::new(deployment).add_readings(0, |index| vec![get_demand(index as usize)])
+    deployment
 }
 
 /// Returns the heads after one backward Euler step with `withdrawals`, by Gauss-Seidel sweeps.
@@ -102,8 +111,9 @@ impl Run {
     fn new(scenario: &Scenario, seed: u64) -> Self {
         let simulation = Simulation::new(scenario, seed).unwrap();
         assert!(simulation.get_mesh().get_regions().len() > 1);
-        let method = scenario.deployment.workflow.stages[GROUNDWATER].settings.get("method");
-        let has_iteration = method != Some(&Setting::Text("direct".into()));
+        let method =
+            scenario.deployment.workflow.stages.iter().find_map(|stage| stage.settings.get("method"));
+        let has_iteration = method.is_some_and(|method| *method != Setting::Text("direct".into()));
         Self { simulation, bound_cycles: BTreeSet::new(), has_iteration }
     }
 

@@ -40,6 +40,8 @@ pub(super) struct Estimator<'a> {
     totals: &'a [GroupTotal],
     profiles: &'a [Vec<Profile>],
     caps: &'a [f64],
+    /// The balance of each group, if a cap of 0 closes a group.
+    balances: Option<Vec<f64>>,
     children: Vec<Vec<usize>>,
     /// The sum of each group's own minimums.
     minimums: Vec<f64>,
@@ -64,6 +66,7 @@ impl<'a> Estimator<'a> {
         tree: &GroupTree,
         (totals, profiles): (&'a [GroupTotal], &'a [Vec<Profile>]),
         caps: &'a [f64],
+        balances: Option<Vec<f64>>,
     ) -> Self {
         let mut children = vec![Vec::new(); totals.len()];
         for (index, group) in tree.groups.iter().enumerate() {
@@ -76,6 +79,7 @@ impl<'a> Estimator<'a> {
             totals,
             profiles,
             caps,
+            balances,
             children,
             minimums: totals.iter().map(sum_minimums).collect(),
             device_counts,
@@ -177,10 +181,20 @@ impl<'a> Estimator<'a> {
         }
     }
 
-    fn enclose_groups(&self, factor: f64, noise: f64) -> GroupPrices {
-        GroupPrices::from_ends(&Vec::from_iter(
-            (1..self.totals.len()).map(|group| self.enclose_price(group, factor, noise)),
-        ))
+    /// A guess for the round after this one has this one's `price`, at which a group may use up its balance.
+    fn enclose_groups(&self, factor: f64, noise: f64, price: Option<f64>) -> GroupPrices {
+        let is_closed = |group: usize| {
+            let is_exhausted = |balances: &Vec<f64>| {
+                balances[group] == self.caps[group]
+                    && price
+                        .is_some_and(|price| self.estimate_total(group, price, 0.0).total >= balances[group])
+            };
+            self.balances.as_ref().is_some_and(|balances| self.caps[group] == 0.0 || is_exhausted(balances))
+        };
+        let enclose_group = |group| {
+            if is_closed(group) { [f64::INFINITY; 2] } else { self.enclose_price(group, factor, noise) }
+        };
+        GroupPrices::from_ends(&Vec::from_iter((1..self.totals.len()).map(enclose_group)))
     }
 
     /// Returns the guess of a phase on the same inputs, unless the totals are too flat for one.
@@ -192,7 +206,7 @@ impl<'a> Estimator<'a> {
             .then(|| Interval::cover_ends(self.enclose_price(ROOT_GROUP, factor, 0.0)))?;
         Some(CappedGuess::new(
             GuessBox::from_reference(reference, price),
-            self.enclose_groups(factor, 0.0),
+            self.enclose_groups(factor, 0.0, None),
             retry_count,
         ))
     }
@@ -207,7 +221,7 @@ impl<'a> Estimator<'a> {
             .map(|price| (price as f32, self.estimate_total(ROOT_GROUP, price, 0.0).total as f32));
         Some(Prediction {
             reference: reference.get_value() as f32,
-            groups: self.enclose_groups(1.0, ROUND_NOISE),
+            groups: self.enclose_groups(1.0, ROUND_NOISE, Some(price)),
             totals: totals.collect(),
             total: total as f32,
             total_error: (error + RETRY_MARGIN * surplus) as f32,

@@ -23,12 +23,12 @@ const QUOTA_CHANGE_ERROR: f64 = 0.15;
 pub(super) struct GroupPrices {
     step: f32,
     /// Groups, ascending, each with its lowest price and its width in steps. A width of 0 stands for a cap that equals the
-    /// minimums. Any other group's cap does not bind.
+    /// minimums, or with a lowest price of 1 for a cap of 0. Any other group's cap does not bind.
     entries: Vec<[i64; 3]>,
 }
 
 impl GroupPrices {
-    /// `ends` has the lowest and the highest price of each group after the root.
+    /// `ends` has the lowest and the highest price of each group after the root. Both are infinite for a cap of 0.
     pub fn from_ends(ends: &[[f64; 2]]) -> Self {
         let finite = || ends.iter().filter(|[_, high]| *high < HIGHEST_PRICE);
         let widths = finite().map(|[low, high]| high - low).filter(|width| *width > 0.0);
@@ -37,7 +37,11 @@ impl GroupPrices {
         let encode_ends = |([low, high], group): (&[f64; 2], i64)| {
             let [first, last] = [libm::floor(low / f64::from(step)), libm::ceil(high / f64::from(step))]
                 .map(|count| count.min(2.0 * MAX_STEP_COUNT) as i64);
-            if *high < HIGHEST_PRICE { [group, first, (last - first).max(1)] } else { [group, 0, 0] }
+            if *high < HIGHEST_PRICE {
+                [group, first, (last - first).max(1)]
+            } else {
+                [group, high.is_infinite().into(), 0]
+            }
         };
         Self {
             step,
@@ -55,6 +59,11 @@ impl GroupPrices {
             .iter()
             .find(|entry| entry[0] == group as i64)
             .map_or([0.0; 2], |entry| self.decode_ends(*entry))
+    }
+
+    /// Returns whether `group` or an ancestor is expected to have a cap of 0, so that the regions leave its devices out.
+    pub fn is_closed(&self, tree: &GroupTree, group: usize) -> bool {
+        tree.list_path(group).any(|group| self.entries.contains(&[group as i64, 1, 0]))
     }
 
     pub fn retain_groups(&mut self, is_kept: impl Fn(usize) -> bool) {

@@ -25,6 +25,7 @@ use super::solver::Solver;
 use super::{CappedAllocation, PriceTable, Solution};
 use crate::reducers::Ball;
 use crate::reducers::allocation::breakpoints::BreakpointSearch;
+use crate::reducers::allocation::groups::ROOT_GROUP;
 use crate::reducers::allocation::infeasibility::build_diagnosis_query;
 use crate::reducers::allocation::solution::bound_largest_share;
 use crate::reducers::allocation::speculation::{GroupTotal, GuessBox, Interval, is_accurate};
@@ -97,7 +98,13 @@ impl CappedSpeculation {
             let state: State = (Some(prediction), PriceTable::default());
             return Some((Conclusion { verdict: Verdict::Miss, state: state.to_payload() }, None));
         };
-        let estimator = Estimator::new(context.mesh, tree, (&totals, &profiles), &caps);
+        let problem = &self.search.problem;
+        let balances = problem.list_balances(context).ok().filter(|_| problem.closes_groups());
+        let estimator = Estimator::new(context.mesh, tree, (&totals, &profiles), &caps, balances);
+        let is_closed = |group| {
+            problem.closes_groups()
+                && tree.list_path(group).any(|group| group != ROOT_GROUP && caps[group] == 0.0)
+        };
         let build_conclusion = |verdict, table| {
             let state: State = (estimator.predict_round(reference).filter(|_| !terms.is_retry), table);
             Conclusion { verdict, state: state.to_payload() }
@@ -110,7 +117,13 @@ impl CappedSpeculation {
                 None,
             ));
         }
-        let prices = totals.iter().all(GroupTotal::is_exact).then(|| solver.enclose_unrestricted_prices());
+        // Scaling the minimums takes their exact sums, which only a phase has.
+        if (0..caps.len()).any(|group| !is_closed(group) && solver.find_factor(group).is_some()) {
+            return Some((build_conclusion(Verdict::Miss, PriceTable::default()), None));
+        }
+        let is_exact = totals.iter().all(GroupTotal::is_exact)
+            && self.has_closed_groups(context, &terms.regions, is_closed);
+        let prices = is_exact.then(|| solver.enclose_unrestricted_prices());
         let is_inside = |(prices, total): (&PriceRange, &GroupTotal)| {
             total.ends[0] <= prices.low && prices.high <= total.ends[1]
         };
@@ -129,8 +142,9 @@ impl CappedSpeculation {
                 return Some((build_conclusion(Verdict::Miss, PriceTable::default()), None));
             }
             let result: Solution = (PriceTable::default(), bound_largest_share(context, optimal_total));
-            let conclusion =
-                build_conclusion(Verdict::Hit(result.to_payload()), PriceTable::from_ranges(tree, &prices));
+            let table = PriceTable::from_ranges(tree, &prices)
+                .add_factors(0..caps.len(), |group| is_closed(group).then_some(Ball::ZERO));
+            let conclusion = build_conclusion(Verdict::Hit(result.to_payload()), table);
             return Some((
                 conclusion,
                 Some(self.resolve_shares(context.mesh, (&totals, &boxes), reference, &prices)),
@@ -183,7 +197,9 @@ impl Speculation for CappedSpeculation {
             |forecast| forecast.reference,
         );
         Some(
-            prediction.into_guess(reference, *self.allocation.read_caps(context).ok()?.first()?).to_payload(),
+            prediction
+                .into_guess(reference, self.search.problem.get_cap(context, ROOT_GROUP).ok()?)
+                .to_payload(),
         )
     }
 
@@ -224,8 +240,11 @@ impl Speculation for CappedSpeculation {
         let (tree, (_, table)) = (&self.search.problem.tree, State::from_payload(&conclusion.state)?);
         let build_table = |cell| {
             let groups = self.list_groups(context.mesh, cell).into_iter();
-            PriceTable { entries: groups.map(|group| (group, table.get_range(tree, group))).collect() }
-                .to_payload()
+            PriceTable {
+                entries: groups.clone().map(|group| (group, table.get_range(tree, group))).collect(),
+            }
+            .add_factors(groups, |group| table.find_factor(group))
+            .to_payload()
         };
         Ok(context.mesh.get_zone_cells(region).map(build_table).collect())
     }

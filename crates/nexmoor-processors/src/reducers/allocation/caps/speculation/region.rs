@@ -66,7 +66,11 @@ impl CappedSpeculation {
         let (groups, boxes) = self.list_boxes(context, guess, region)?;
         let find_index =
             |node| groups.binary_search(&self.search.problem.tree.get_innermost_group(node)).ok();
-        let devices = self.search.read_devices(context, members, find_index)?;
+        let (tree, prices) = (&self.search.problem.tree, CappedGuess::from_payload(guess).ok()?.groups);
+        let mut devices = self.search.read_devices(context, members, find_index)?;
+        devices
+            .iter_mut()
+            .for_each(|device| _ = device.take_if(|(_, index)| prices.is_closed(tree, groups[*index])));
         let (total, expansion) = RegionTotal::from_devices(&self.search, &boxes, 0, &devices)?;
         // A box of one price above 0 only gathers tangents, so the stages that read this one would waste their bytes.
         let can_hit = boxes.iter().any(|guess| guess.price.radius > 0.0 || guess.price.center == 0.0);
@@ -79,6 +83,22 @@ impl CappedSpeculation {
         let has_profiles = !can_hit && self.search.cost == BuiltInCost::Quadratic;
         let profiles = Vec::from_iter((0..groups.len()).filter(|_| has_profiles).map(build_profile));
         Some(((profiles, total.encode_payload()?.bytes).to_payload(), can_hit.then_some(expansion)))
+    }
+
+    /// Returns whether each of `regions` has left out exactly the devices of the groups for which `is_closed` holds.
+    pub(super) fn has_closed_groups(
+        &self,
+        context: &Context<'_>,
+        regions: &[Option<(&Payload, &Payload)>],
+        is_closed: impl Fn(usize) -> bool,
+    ) -> bool {
+        context.mesh.get_regions().iter().zip(regions).all(|(zone, payloads)| {
+            payloads.and_then(|(guess, _)| CappedGuess::from_payload(guess).ok()).is_some_and(|guess| {
+                let mut groups = self.list_groups(context.mesh, *zone).into_iter();
+                groups
+                    .all(|group| guess.groups.is_closed(&self.search.problem.tree, group) == is_closed(group))
+            })
+        })
     }
 
     /// Returns `None` if a region has no valid reduction or two boxes are disjoint.

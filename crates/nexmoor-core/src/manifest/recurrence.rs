@@ -1,0 +1,153 @@
+//! Times that recur on the calendar, such as the resets of an allotment.
+
+use alloc::format;
+use alloc::string::String;
+use core::str::FromStr;
+
+const DAY_S: i64 = 86_400;
+/// From Thursday, the first day of Unix time.
+const WEEKDAYS: [&str; 7] = ["thursday", "friday", "saturday", "sunday", "monday", "tuesday", "wednesday"];
+const EXPECTED_FORMAT: &str = "expected never, every 12h, daily, weekly monday, monthly 1 or yearly 04-01, with a day \
+    of at most 28, and optionally a time such as 06:00 and an offset such as UTC-08:00";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Length {
+    Unlimited,
+    Seconds(i64),
+    /// The number of months, and the first one from 0.
+    Months(i64, i64),
+}
+
+/// Divides Unix time into periods.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Recurrence {
+    length: Length,
+    /// The seconds by which each period starts after a multiple of its length, or after the start of its month in UTC.
+    offset_s: i64,
+}
+
+fn parse_integer(text: &str, range: core::ops::RangeInclusive<i64>) -> Option<i64> {
+    text.parse()
+        .ok()
+        .filter(|integer| range.contains(integer) && text.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
+/// Parses `HH:MM` or `HH` into seconds.
+fn parse_time_s(text: &str) -> Option<i64> {
+    let (hours, minutes) = text.split_once(':').unwrap_or((text, "0"));
+    Some(3600 * parse_integer(hours, 0..=23)? + 60 * parse_integer(minutes, 0..=59)?)
+}
+
+fn parse_recurrence(text: &str) -> Option<Recurrence> {
+    let mut words = text.split_whitespace().peekable();
+    let kind = words.next()?;
+    let has_argument = !["never", "daily"].contains(&kind);
+    let argument = words.next_if(|word| has_argument && !word.contains(':') && !word.starts_with("utc"));
+    let (length, day_count) = match kind {
+        "never" => (Length::Unlimited, 0),
+        "every" => {
+            let mut units = [("s", 1), ("m", 60), ("h", 3600), ("d", DAY_S)].into_iter();
+            let (count, unit_s) =
+                units.find_map(|(unit, unit_s)| Some((argument?.strip_suffix(unit)?, unit_s)))?;
+            (Length::Seconds(parse_integer(count, 1..=1 << 30)? * unit_s), 0)
+        }
+        "daily" => (Length::Seconds(DAY_S), 0),
+        "weekly" => {
+            let weekday = WEEKDAYS.iter().position(|name| *name == argument.unwrap_or("monday"))?;
+            (Length::Seconds(7 * DAY_S), weekday as i64)
+        }
+        "monthly" => (Length::Months(1, 0), parse_integer(argument.unwrap_or("1"), 1..=28)? - 1),
+        "yearly" => {
+            let (month, day) = argument.unwrap_or("01-01").split_once('-')?;
+            (Length::Months(12, parse_integer(month, 1..=12)? - 1), parse_integer(day, 1..=28)? - 1)
+        }
+        _ => return None,
+    };
+    let time_s =
+        words.next_if(|word| !word.starts_with("utc") && word.contains(':')).map_or(Some(0), parse_time_s)?;
+    let zone_s = match words.next().unwrap_or("utc").strip_prefix("utc")?.split_at_checked(1) {
+        None => 0,
+        Some(("+", time)) => parse_time_s(time)?,
+        Some(("-", time)) => -parse_time_s(time)?,
+        Some(_) => return None,
+    };
+    words.next().is_none().then_some(Recurrence { length, offset_s: day_count * DAY_S + time_s - zone_s })
+}
+
+impl FromStr for Recurrence {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let recurrence = text.is_ascii().then(|| parse_recurrence(&text.to_ascii_lowercase())).flatten();
+        recurrence.ok_or_else(|| format!("found {text:?}; {EXPECTED_FORMAT}"))
+    }
+}
+
+/// Returns the months from January of the year 0 to `unix_day`, by the Gregorian calendar.
+fn count_months(unix_day: i64) -> i64 {
+    // Counted from 1 March of the year 0, each leap day is the last of its year, century and 400 years.
+    let day = unix_day + 719_468;
+    let century = (4 * day + 3).div_euclid(146_097);
+    let day = day - 146_097 * century / 4;
+    let year = (4 * day + 3) / 1461;
+    12 * (100 * century + year) + (5 * (day - 1461 * year / 4) + 2) / 153 + 2
+}
+
+impl Recurrence {
+    /// Returns the number of the period that holds the Unix time `time_s`.
+    pub fn locate_period(&self, time_s: u64) -> i64 {
+        let time_s = time_s.min(1 << 50) as i64 - self.offset_s;
+        match self.length {
+            Length::Unlimited => 0,
+            Length::Seconds(length_s) => time_s.div_euclid(length_s),
+            Length::Months(count, first) => {
+                (count_months(time_s.div_euclid(DAY_S)) - first).div_euclid(count)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_starts_exactly_at_its_time() {
+        // Monday, 1 March 2027; 1 March 2028, after a leap day; and 1 March 2100, after none.
+        let [monday_s, leap_s, century_s] = [1_803_859_200, 1_835_481_600, 4_107_542_400];
+        for (text, start_s, length_day_count) in [
+            ("daily", monday_s, 1),
+            ("Daily 06:30 UTC-8", monday_s + 14 * 3600 + 1800, 1),
+            ("every 2d", monday_s, 2),
+            ("weekly", monday_s, 7),
+            ("weekly tuesday 01:00 UTC+01:00", monday_s + 86_400, 7),
+            ("monthly", leap_s, 31),
+            ("monthly", century_s - 28 * 86_400, 28),
+            ("monthly 15", leap_s - 15 * 86_400, 29),
+            ("yearly 03-01", monday_s, 366),
+        ] {
+            let (recurrence, end_s) =
+                (text.parse::<Recurrence>().unwrap(), start_s + length_day_count * 86_400);
+            let periods =
+                [start_s - 1, start_s, end_s - 1, end_s].map(|time_s| recurrence.locate_period(time_s));
+            assert_eq!(periods.map(|period| period - periods[0]), [0, 1, 1, 2], "{text}");
+        }
+    }
+
+    #[test]
+    fn an_ambiguous_time_is_refused() {
+        for text in [
+            "",
+            "daily 6",
+            "daily 24:00",
+            "monthly 31",
+            "yearly 4/1",
+            "every 0s",
+            "weekly mon",
+            "daily PST",
+            "daily utc€",
+        ] {
+            assert!(text.parse::<Recurrence>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The columns of caps.csv that limit a group's total over many cycles.
+
+use nexmoor_core::manifest::{ParameterField, Recurrence, Setting, StageSpec};
+
+use super::caps::NO_CAP;
+use crate::PlanError;
+use crate::files::{Column, Row};
+use crate::workflow::BALANCE_STAGE;
+
+pub(super) fn list_allotment_columns() -> [Column; 3] {
+    let [allotment, usage] = ["allotment_m3", "used_m3"].map(|name| Column::new_number(name).make_limit());
+    [allotment, usage, Column::new_name("resets").make_optional()]
+}
+
+/// Returns the parameter of the row's allotment, with the items that follow the devices in the stage's `groups`.
+pub(super) fn read_allotment(
+    row: &Row,
+    cap_name: &str,
+    label: String,
+) -> Result<Option<(ParameterField, Vec<Setting>)>, PlanError> {
+    let (text, resets) = (row.get_raw_text("allotment_m3"), row.get_optional_text("resets"));
+    if text.eq_ignore_ascii_case(NO_CAP) || (text.is_empty() && resets.is_none()) {
+        return Ok(None);
+    }
+    let amount = row.get_bounded_number("allotment_m3", 0.0, f64::MAX)?.ok_or_else(|| {
+        row.build_error(format!("resets is set, but allotment_m3 is empty; write an amount, or {NO_CAP}"))
+    })?;
+    let resets = resets.ok_or_else(|| {
+        row.build_error("allotment_m3 needs a column resets, such as daily, yearly 04-01 or never")
+    })?;
+    resets.parse::<Recurrence>().map_err(|cause| row.build_error(format!("resets: {cause}")))?;
+    let usage = row.get_bounded_number("used_m3", 0.0, f64::MAX)?.unwrap_or(0.0);
+    let mut prefixes = ["cap_", "allotment_"].into_iter();
+    let name = format!(
+        "allotment_{}",
+        prefixes.find_map(|prefix| cap_name.strip_prefix(prefix)).unwrap_or(cap_name)
+    );
+    let parameter = ParameterField { name, minimum: 0.0, maximum: f64::INFINITY, default: Some(amount) };
+    Ok(Some((parameter, vec![Setting::Text(resets.into()), Setting::Text(label), Setting::Number(usage)])))
+}
+
+/// Returns the stage that keeps the balances of `groups`. It takes over the settings `balance.KEY` of `allocation`, which is
+/// one of `allocation_count` such stages.
+pub(super) fn build_balance_stage(
+    allocation: &mut StageSpec,
+    allocation_count: usize,
+    groups: Vec<Setting>,
+) -> StageSpec {
+    let name = if allocation_count == 1 {
+        BALANCE_STAGE.into()
+    } else {
+        format!("{}_{BALANCE_STAGE}", allocation.name)
+    };
+    let prefix = format!("{BALANCE_STAGE}.");
+    let moved = allocation.settings.extract_if(.., |key, _| key.starts_with(&prefix));
+    let own = [
+        ("allocation".into(), Setting::Text(allocation.name.clone())),
+        ("groups".into(), Setting::List(groups)),
+    ];
+    let settings = moved.map(|(key, setting)| (key[prefix.len()..].into(), setting)).chain(own).collect();
+    StageSpec { name, processor: "allotment".into(), upstream: Vec::new(), settings }
+}
