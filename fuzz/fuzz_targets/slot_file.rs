@@ -9,7 +9,7 @@ use slot::Record;
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     let expected = Record { format_version: slot::FORMAT_VERSION, sequence: 9, state: b"state" };
-    let mut bytes = expected.encode_file(0);
+    let mut bytes = expected.encode_record();
     nexmoor_fuzz::edit_bytes(&mut bytes, edits);
     assert!(Record::decode_file(&bytes).chain(Record::decode_file(edits)).all(|record| record == expected));
 });

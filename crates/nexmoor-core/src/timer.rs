@@ -239,6 +239,8 @@ pub enum Timer {
     DeliveryReportDelay,
     /// A replica may hand over its delivery reports.
     DeliveryHandover,
+    /// A replica may write the reports that it has gathered.
+    ReplicaWrite,
     /// This device's turn to sample its links and to report a change begins.
     HealthReportDelay,
 

@@ -28,7 +28,8 @@ pub use lineage::NewEpoch;
 pub use plan::{Plan, build_plan};
 pub use radio::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES, RadioSettings, get_radio_profile};
 pub use report::{
-    CutVertex, DEFAULT_SUGGESTION_COUNT, Prediction, Report, StageReport, SuggestedLink, format_list,
+    CutVertex, DEFAULT_SUGGESTION_COUNT, DeviceBudget, Prediction, Report, ResourceUse, StageReport,
+    SuggestedLink, format_list,
 };
 pub use schedule::{DEFAULT_SCHEDULE_DELAY, ScheduleChange};
 pub use workflow::{

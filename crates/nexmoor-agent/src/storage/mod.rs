@@ -1,28 +1,32 @@
-//! The data directory: an exclusive lock and two slot files that each write overwrites, one after the other.
+//! The data directory: an exclusive lock and two slot files to which each write goes, one after the other.
 //!
-//! A slot is overwritten only while the other holds a durable state, so a torn or failed write cannot lose it. A write
+//! A slot is written only while the other holds a durable state, so a torn or failed write cannot lose it. A write
 //! ends after both, so neither can the loss of a slot.
 //! journal/decisions/storage.md compares the alternatives.
 
+mod log;
 mod slot;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{DirBuilder, File, Metadata, TryLockError};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use self::slot::{COPY_COUNT, FORMAT_VERSION, MAX_FILE_BYTES, MAX_STATE_BYTES, Record};
+use self::log::{SlotContent, Version, encode_entry, encode_fillers, select_slot};
+use self::slot::{FORMAT_VERSION, MAX_FILE_BYTES, MAX_STATE_BYTES, PAGE_BYTES};
 pub(crate) use self::writer::{WriteResult, Writer};
 use crate::FileError;
 use crate::device_directory::get_parent_directory;
 
 const SLOT_NAMES: [&str; 2] = ["state.0", "state.1"];
+/// A slot has room for this many snapshots, so that few writes are one.
+const SNAPSHOTS_PER_SLOT: usize = 16;
 
 /// What the data directory held at the start.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -35,11 +39,29 @@ pub(crate) struct Recovery {
     pub has_completed_write: bool,
 }
 
+/// The inode, the length and the time of the last change, by which a write notices that another program has changed a file.
+type FileState = (u64, u64, i64, i64);
+
+fn get_file_state(metadata: &Metadata) -> FileState {
+    (metadata.ino(), metadata.len(), metadata.mtime(), metadata.mtime_nsec())
+}
+
+/// A slot whose last entry is [`Store::durable`].
+#[derive(Clone, Copy)]
+struct SlotEnd {
+    offset: usize,
+    file_state: FileState,
+}
+
 pub(crate) struct Store {
     /// Holds the lock. Slots are opened relative to it, so a write fails if the directory was removed.
     directory: File,
     sequence: u64,
-    /// The slot that the next write overwrites first. The other holds the last durable state.
+    /// The latest write that has succeeded.
+    durable: Version,
+    /// `None` for a slot that the next write replaces whole, as after the start or a failure.
+    ends: [Option<SlotEnd>; 2],
+    /// The slot to which the next write goes first. The other holds the last durable state.
     next_slot: usize,
     /// Whether `next_slot` may hold the state of a failed write.
     may_hold_refused_state: bool,
@@ -68,6 +90,8 @@ impl Store {
         let mut store = Self {
             directory,
             sequence: 0,
+            durable: Version::default(),
+            ends: [None; 2],
             next_slot: 0,
             may_hold_refused_state: false,
             is_directory_synced: false,
@@ -78,24 +102,23 @@ impl Store {
         if contents.iter().all(Option::is_none) {
             return Ok((store, Recovery::default()));
         }
-        let records = contents
-            .each_ref()
-            .map(|content| Record::decode_file(content.as_deref().unwrap_or_default()).collect::<Vec<_>>());
-        let mut state = None;
-        for (slot, record) in (0..2).flat_map(|slot| records[slot].iter().map(move |record| (slot, record))) {
-            if record.format_version != FORMAT_VERSION {
-                let message =
-                    format!("format version is {}; expected {FORMAT_VERSION}", record.format_version);
-                return Err(FileError::new(&path.join(SLOT_NAMES[slot]), message));
-            }
-            if record.sequence > store.sequence {
-                (store.sequence, store.next_slot, state) = (record.sequence, 1 - slot, Some(record.state));
-            }
+        let decode_slot = |slot: usize| {
+            SlotContent::decode_file(contents[slot].as_deref().unwrap_or_default()).map_err(|version| {
+                let message = format!("format version is {version}; expected 1 to {FORMAT_VERSION}");
+                FileError::new(&path.join(SLOT_NAMES[slot]), message)
+            })
+        };
+        let mut slots = [decode_slot(0)?, decode_slot(1)?];
+        let selected = select_slot(&slots);
+        let damage = describe_damage(&slots, selected);
+        store.sequence = slots[0].max_sequence.max(slots[1].max_sequence);
+        if let Some(slot) = selected {
+            (store.next_slot, store.durable) = (1 - slot, slots[slot].latest.take().unwrap_or_default());
         }
-        let damage = describe_damage(records.each_ref().map(Vec::len));
         // The second slot is created only once the first is durable.
-        let has_completed_write = state.is_some() || contents[1].is_some();
-        Ok((store, Recovery { state: state.map(<[u8]>::to_vec), damage, has_completed_write }))
+        let has_completed_write = selected.is_some() || contents[1].is_some();
+        let state = selected.map(|_| store.durable.state.clone());
+        Ok((store, Recovery { state, damage, has_completed_write }))
     }
 
     /// Returns a slot's content, or `None` if it does not exist. Bytes after a device error are left out.
@@ -122,46 +145,90 @@ impl Store {
             return Err(io::Error::other(message));
         }
         self.sequence = self.sequence.saturating_add(1);
-        self.write_slot(self.next_slot, state)?;
+        let entry = encode_entry(state, &self.durable.state, self.sequence, self.durable.sequence);
+        self.write_slot(self.next_slot, state, &entry)?;
         self.next_slot = 1 - self.next_slot;
         // The state is already durable, so a failure of its second copy does not fail the write.
-        let _ = self.write_slot(self.next_slot, state);
-        self.may_hold_refused_state = false;
+        let _ = self.write_slot(self.next_slot, state, &entry);
+        (self.durable, self.may_hold_refused_state) =
+            (Version { sequence: self.sequence, state: state.into() }, false);
         Ok(())
     }
 
-    fn write_slot(&mut self, slot: usize, state: &[u8]) -> io::Result<()> {
-        let file = self.open_slot(slot, OFlags::WRONLY | OFlags::CREATE)?;
-        let current_bytes = file.metadata()?.len();
-        if current_bytes > MAX_FILE_BYTES as u64 {
+    /// Appends `entry` to `file` at `end` if it fits, and otherwise writes a snapshot of `state`. Returns the new end.
+    fn write_pages(
+        &self,
+        file: &File,
+        end: Option<SlotEnd>,
+        state: &[u8],
+        entry: &[u8],
+    ) -> io::Result<usize> {
+        let metadata = file.metadata()?;
+        let file_bytes = (metadata.len().min(MAX_FILE_BYTES as u64) as usize).next_multiple_of(PAGE_BYTES);
+        let end = end.filter(|end| end.file_state == get_file_state(&metadata));
+        // The last page holds no entry, so that an intact page follows each.
+        if let Some(end) = end.filter(|end| end.offset + entry.len() < file_bytes) {
+            return file.write_all_at(entry, end.offset as u64).map(|()| end.offset + entry.len());
+        }
+        if metadata.len() > MAX_FILE_BYTES as u64 {
             file.set_len(MAX_FILE_BYTES as u64)?;
         }
-        let current_bytes = current_bytes.min(MAX_FILE_BYTES as u64) as usize;
-        self.is_directory_synced &= current_bytes > 0;
-        let record = Record { format_version: FORMAT_VERSION, sequence: self.sequence, state };
-        let content = record.encode_file(current_bytes);
-        // Linux marks pages clean when fsync fails, so a retry is valid only because it rewrites every byte.
-        let write_result = file.write_all_at(&content, 0);
-        let is_written = write_result.is_ok();
-        let result = write_result
-            .and_then(|()| file.sync_data())
-            .and_then(|()| if self.is_directory_synced { Ok(()) } else { self.directory.sync_all() });
-        if result.is_ok() {
-            self.is_directory_synced = true;
-        } else if is_written || self.may_hold_refused_state || self.holds_latest_record(slot) {
-            // Otherwise a restart could read the refused state from the page cache or the disk. On a full disk, the
-            // zeros end where the write did.
-            let _ = file.write_all_at(&vec![0; content.len()], 0);
-            self.may_hold_refused_state = file.sync_data().is_err() || self.holds_latest_record(slot);
+        let mut content = encode_entry(state, &[], self.sequence, self.durable.sequence);
+        let snapshot_bytes = content.len();
+        let required_bytes = file_bytes.max(snapshot_bytes + PAGE_BYTES);
+        // Linux marks pages clean when fsync fails, so a retry is valid only because it rewrites every page.
+        if end.is_none() || required_bytes > file_bytes {
+            content.extend(encode_fillers(required_bytes - snapshot_bytes));
         }
-        result
+        file.write_all_at(&content, 0)?;
+        // On a full disk, a short file only takes more snapshots.
+        let added_bytes =
+            (SNAPSHOTS_PER_SLOT * snapshot_bytes).min(MAX_FILE_BYTES).saturating_sub(required_bytes);
+        if added_bytes > 0 && file.write_all_at(&encode_fillers(added_bytes), required_bytes as u64).is_err()
+        {
+            file.set_len(required_bytes as u64)?;
+        }
+        Ok(snapshot_bytes)
     }
 
-    /// Returns whether `slot` may hold an intact record of the latest write, or of an earlier one that was refused.
+    fn write_slot(&mut self, slot: usize, state: &[u8], entry: &[u8]) -> io::Result<()> {
+        let end = self.ends[slot].take();
+        let file = self.open_slot(slot, OFlags::WRONLY | OFlags::CREATE)?;
+        self.is_directory_synced &= file.metadata()?.len() > 0;
+        let write_result = self.write_pages(&file, end, state, entry);
+        let is_written = write_result.is_ok();
+        let result = write_result.and_then(|offset| {
+            file.sync_data()?;
+            if !self.is_directory_synced {
+                self.directory.sync_all()?;
+            }
+            Ok(offset)
+        });
+        if let Ok(offset) = result {
+            self.is_directory_synced = true;
+            self.ends[slot] = file
+                .metadata()
+                .ok()
+                .map(|metadata| SlotEnd { offset, file_state: get_file_state(&metadata) });
+        } else if is_written || self.may_hold_refused_state || self.holds_latest_record(slot) {
+            // Otherwise a restart could read the refused state from the page cache or the disk.
+            let file_bytes = file
+                .metadata()
+                .map_or(MAX_FILE_BYTES, |metadata| metadata.len().min(MAX_FILE_BYTES as u64) as usize);
+            let _ = file.write_all_at(&vec![0; file_bytes], 0);
+            self.may_hold_refused_state = file.sync_data().is_err() || self.holds_latest_record(slot);
+        }
+        result.map(drop)
+    }
+
+    /// Returns whether `slot` may hold an intact part of the latest write, or of an earlier one that was refused.
     fn holds_latest_record(&self, slot: usize) -> bool {
-        let is_latest = |record: Record<'_>| self.may_hold_refused_state || record.sequence == self.sequence;
-        self.read_slot(slot)
-            .map_or(true, |content| Record::decode_file(&content.unwrap_or_default()).any(is_latest))
+        let min_sequence = if self.may_hold_refused_state { 1 } else { self.sequence };
+        let content = self
+            .read_slot(slot)
+            .ok()
+            .and_then(|content| SlotContent::decode_file(&content.unwrap_or_default()).ok());
+        content.is_none_or(|content| content.max_sequence >= min_sequence)
     }
 
     fn open_slot(&self, slot: usize, flags: OFlags) -> io::Result<File> {
@@ -194,16 +261,19 @@ fn create_directory(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-/// Describes the slots, given the number of intact records in each.
-fn describe_damage(record_counts: [usize; 2]) -> Option<String> {
-    let slot = (0..2).min_by_key(|slot| record_counts[*slot])?;
-    let name = SLOT_NAMES[slot];
-    Some(match (record_counts[slot], record_counts[1 - slot]) {
-        (COPY_COUNT, _) => return None,
-        (0, 0) => "no slot is intact, so the input is recovered from the mesh".into(),
-        (0, _) => format!(
+/// Describes what fails its checksum in `slots`, of which `selected` has the state.
+fn describe_damage(slots: &[SlotContent; 2], selected: Option<usize>) -> Option<String> {
+    if selected.is_none() {
+        return Some("no slot is intact, so the input is recovered from the mesh".into());
+    }
+    if let Some(slot) = slots.iter().position(|slot| slot.latest.is_none()) {
+        let name = SLOT_NAMES[slot];
+        return Some(format!(
             "{name} is missing or unreadable, as after an interrupted write, so the other slot is used"
-        ),
-        _ => format!("one of the two records in {name} is unreadable, and the other is intact"),
-    })
+        ));
+    }
+    let name = SLOT_NAMES[slots.iter().position(|slot| slot.is_damaged)?];
+    Some(format!(
+        "a block of {name} is unreadable, as after an interrupted write, and the latest state is intact"
+    ))
 }

@@ -1,16 +1,17 @@
-//! The format of a slot file: two identical checksummed records, each padded to half of the file.
+//! The checksummed records of which a slot file consists.
 //!
-//! A record is `checksum | format version | sequence | length | state`, with little-endian integers.
-//! The halves share no 4 KiB block, so one bad block leaves an intact record.
+//! A record is `checksum | format version | sequence | length | state`, with little-endian integers. A file of format
+//! version 1 has two identical records, each padded to half of the file. In version 2, each page is a record.
 
 use nexmoor_core::crypto::Digest;
 
-pub(super) const FORMAT_VERSION: u8 = 1;
-/// The largest state, which bounds the data directory to four times this size, plus padding.
+pub(super) const FORMAT_VERSION: u8 = 2;
+/// The largest state, which bounds the slots to four times this size, plus padding.
 pub(super) const MAX_STATE_BYTES: usize = 1 << 20;
-pub(super) const MAX_FILE_BYTES: usize = 2 * (MAX_STATE_BYTES + BLOCK_BYTES);
-pub(super) const COPY_COUNT: usize = 2;
-const BLOCK_BYTES: usize = 4096;
+pub(super) const MAX_FILE_BYTES: usize = 2 * (MAX_STATE_BYTES + PAGE_BYTES);
+pub(super) const PAGE_BYTES: usize = 4096;
+/// The longest `state` of a record that fits in a page.
+pub(super) const MAX_PAYLOAD_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES - HEADER_BYTES;
 const CHECKSUM_BYTES: usize = 20;
 const HEADER_BYTES: usize = 1 + 8 + 4;
 
@@ -23,8 +24,8 @@ pub(super) struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    /// Returns the content of a slot file. It is at least `current_bytes` long, so no stale record remains.
-    pub fn encode_file(&self, current_bytes: usize) -> Vec<u8> {
+    /// Returns the record, padded to whole pages.
+    pub fn encode_record(&self) -> Vec<u8> {
         let body = [
             &[self.format_version][..],
             &self.sequence.to_le_bytes(),
@@ -32,18 +33,18 @@ impl<'a> Record<'a> {
             self.state,
         ]
         .concat();
-        let mut copy = [&Digest::compute("slot", &body).0[..], &body].concat();
-        copy.resize(copy.len().max(current_bytes.div_ceil(COPY_COUNT)).next_multiple_of(BLOCK_BYTES), 0);
-        copy.repeat(COPY_COUNT)
+        let mut bytes = [&Digest::compute("slot", &body).0[..], &body].concat();
+        bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
+        bytes
     }
 
-    /// Returns the intact records of a slot file.
+    /// Returns the intact records at the start and in the middle of a slot file.
     pub fn decode_file(content: &'a [u8]) -> impl Iterator<Item = Self> {
         // The first record may extend past the middle of a truncated file.
-        [content, &content[content.len() / COPY_COUNT..]].into_iter().filter_map(Self::decode_record)
+        [content, &content[content.len() / 2..]].into_iter().filter_map(Self::decode_record)
     }
 
-    fn decode_record(bytes: &'a [u8]) -> Option<Self> {
+    pub fn decode_record(bytes: &'a [u8]) -> Option<Self> {
         let (checksum, body) = bytes.split_first_chunk::<CHECKSUM_BYTES>()?;
         let (format_version, rest) = body.split_first()?;
         let (sequence, rest) = rest.split_first_chunk()?;

@@ -2,6 +2,7 @@ use std::fs;
 
 use tempfile::TempDir;
 
+use super::slot::Record;
 use super::*;
 
 /// Returns a directory whose slots hold "third".
@@ -13,6 +14,30 @@ fn create_written_directory() -> TempDir {
         store.write_state(state.as_bytes()).unwrap();
     }
     directory
+}
+
+/// Returns `byte_count` bytes that do not compress.
+fn generate_bytes(seed: u64, byte_count: usize) -> Vec<u8> {
+    (0_u64..)
+        .flat_map(|index| nexmoor_core::crypto::Digest::compute("test", &(seed, index)).0)
+        .take(byte_count)
+        .collect()
+}
+
+fn read_slots(directory: &TempDir) -> [Vec<u8>; 2] {
+    SLOT_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap())
+}
+
+/// Returns what a directory with `contents` yields.
+fn recover_state(contents: &[Vec<u8>; 2]) -> Option<Vec<u8>> {
+    let mut slots = contents.each_ref().map(|content| SlotContent::decode_file(content).unwrap());
+    Some(slots[select_slot(&slots)?].latest.take()?.state)
+}
+
+fn list_changed_pages(before: &[u8], after: &[u8]) -> Vec<usize> {
+    let is_changed =
+        |index: &usize| before.chunks(PAGE_BYTES).nth(*index) != after.chunks(PAGE_BYTES).nth(*index);
+    (0..after.len() / PAGE_BYTES).filter(is_changed).collect()
 }
 
 fn read_recovery(directory: &TempDir) -> Recovery {
@@ -27,14 +52,14 @@ fn get_open_error(directory: &TempDir) -> String {
 fn newest_state_survives_each_reopen_while_its_size_changes() {
     let directory = TempDir::new().unwrap();
     let mut expected = None;
-    for byte_count in [10, 9000, 0, 4063, 4064, 3, 20_000, 1] {
+    for byte_count in [10, 9000, 0, 4063, 4064, 3, 20_000, MAX_STATE_BYTES, 1] {
         let (mut store, recovery) = Store::open(directory.path()).unwrap();
         assert_eq!(
             recovery,
             Recovery { has_completed_write: expected.is_some(), state: expected, damage: None }
         );
-        store.write_state(&vec![7; byte_count]).unwrap();
-        expected = Some(vec![7; byte_count]);
+        store.write_state(&generate_bytes(1, byte_count)).unwrap();
+        expected = Some(generate_bytes(1, byte_count));
     }
 }
 
@@ -44,7 +69,7 @@ fn a_bit_flip_in_any_record_is_reported_and_loses_nothing() {
     for name in SLOT_NAMES {
         let path = directory.path().join(name);
         let original = fs::read(&path).unwrap();
-        for offset in (0..38).chain(4096..4096 + 38) {
+        for offset in (0..4).flat_map(|page| page * PAGE_BYTES..page * PAGE_BYTES + 42) {
             let mut content = original.clone();
             content[offset] ^= 1 << (offset % 8);
             File::options().write(true).open(&path).unwrap().write_all_at(&content, 0).unwrap();
@@ -56,29 +81,98 @@ fn a_bit_flip_in_any_record_is_reported_and_loses_nothing() {
     }
 }
 
+/// The writes include appended entries and snapshots of one and of several pages, and the conversion of format version 1.
 #[test]
-fn a_torn_write_gives_the_previous_or_the_new_state() {
-    let directory = create_written_directory();
-    let path = directory.path().join("state.1");
-    let old_content = fs::read(&path).unwrap();
-    let new_state = vec![9; 1500];
-    Store::open(directory.path()).unwrap().0.write_state(&new_state).unwrap();
-    let new_content = fs::read(&path).unwrap();
-    // The write overwrites `state.1` first.
-    fs::write(directory.path().join("state.0"), &old_content).unwrap();
-    // Each bit chooses whether one of the six sectors that hold a record reached the disk.
-    for sector_mask in 0..64 {
-        let mut content = old_content.clone();
-        for bit in (0..6).filter(|bit| sector_mask & 1 << bit != 0) {
-            let start = bit / 3 * 4096 + bit % 3 * 512;
-            let end = start + if bit % 3 == 2 { 1024 } else { 512 };
-            content[start..end].copy_from_slice(&new_content[start..end]);
+fn a_torn_write_gives_the_previous_or_the_new_state_and_two_bad_blocks_never_an_older_one() {
+    let (directory, mut state) = (TempDir::new().unwrap(), generate_bytes(0, 5000));
+    let former = Record { format_version: 1, sequence: 7, state: &state }.encode_record().repeat(2);
+    SLOT_NAMES.iter().for_each(|name| fs::write(directory.path().join(name), &former).unwrap());
+    let (mut store, recovery) = Store::open(directory.path()).unwrap();
+    assert_eq!((recovery.state.as_ref(), recovery.damage), (Some(&state), None));
+    let mut snapshot_count = 0;
+    for index in 1..26 {
+        let (previous, before, first_slot) = (state.clone(), read_slots(&directory), store.next_slot);
+        state =
+            if index % 3 == 0 { [&state[1..], &[index as u8]].concat() } else { generate_bytes(index, 5000) };
+        store.write_state(&state).unwrap();
+        let after = read_slots(&directory);
+        let mut changed = list_changed_pages(&before[first_slot], &after[first_slot]);
+        snapshot_count += usize::from(changed[0] == 0);
+        changed.truncate(4);
+        // Each digit chooses whether none, the first sector or all of one changed page reached the disk.
+        for (slot, choice) in [first_slot, 1 - first_slot]
+            .into_iter()
+            .flat_map(|slot| (0..3_usize.pow(changed.len() as u32)).map(move |choice| (slot, choice)))
+        {
+            let mut torn = if slot == first_slot { before.clone() } else { after.clone() };
+            torn[slot] = before[slot].clone();
+            for (digit, page) in changed.iter().enumerate() {
+                let range = page * PAGE_BYTES
+                    ..page * PAGE_BYTES + [0, 512, PAGE_BYTES][choice / 3_usize.pow(digit as u32) % 3];
+                torn[slot].resize(torn[slot].len().max(range.end), 0);
+                torn[slot][range.clone()].copy_from_slice(&after[slot][range]);
+            }
+            let recovered = recover_state(&torn).unwrap();
+            assert!(
+                recovered == state || (slot == first_slot && recovered == previous),
+                "write {index}, choice {choice}"
+            );
         }
-        fs::write(&path, content).unwrap();
-        let has_new_record = sector_mask & 7 == 7 || sector_mask >> 3 == 7;
-        let expected = if has_new_record { &new_state[..] } else { b"third" };
-        assert_eq!(read_recovery(&directory).state.as_deref(), Some(expected), "mask {sector_mask}");
+        let pages = [0, 1, changed[0], changed[changed.len() - 1], changed[changed.len() - 1] + 1]
+            .map(|page| page % 32);
+        for bad_pages in pages.into_iter().flat_map(|first| pages.map(|second| [first, second])) {
+            let mut damaged = after.clone();
+            damaged[0][bad_pages[0] * PAGE_BYTES..][..PAGE_BYTES].fill(0);
+            assert_eq!(recover_state(&damaged).as_ref(), Some(&state), "write {index}, {bad_pages:?}");
+            damaged[1][bad_pages[1] * PAGE_BYTES..][..PAGE_BYTES].fill(0);
+            assert!(
+                recover_state(&damaged).is_none_or(|recovered| recovered == state),
+                "write {index}, {bad_pages:?}"
+            );
+        }
     }
+    assert_eq!(snapshot_count, 2);
+}
+
+#[test]
+fn a_small_change_of_a_large_state_writes_one_page_of_each_slot() {
+    let (directory, mut state) = (TempDir::new().unwrap(), generate_bytes(0, 24_000));
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    store.write_state(&state).unwrap();
+    for index in 0..20 {
+        let before = read_slots(&directory);
+        state.splice(100..200, generate_bytes(index, 90 + index as usize));
+        state.splice(20_000..20_100, generate_bytes(100 + index, 700));
+        store.write_state(&state).unwrap();
+        let after = read_slots(&directory);
+        assert_eq!([0, 1].map(|slot| list_changed_pages(&before[slot], &after[slot]).len()), [1, 1]);
+        assert_eq!(recover_state(&after).as_ref(), Some(&state));
+    }
+}
+
+#[test]
+fn a_slot_that_has_missed_writes_is_not_taken_for_the_latest() {
+    let directory = create_written_directory();
+    let [outdated, _] = read_slots(&directory);
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    ["fourth", "fifth"].into_iter().for_each(|state| store.write_state(state.as_bytes()).unwrap());
+    let [_, mut damaged] = read_slots(&directory);
+    damaged[0] ^= 1;
+    assert_eq!(recover_state(&[outdated, damaged]), None);
+}
+
+#[test]
+fn a_slot_that_is_removed_between_two_writes_is_written_whole() {
+    let directory = TempDir::new().unwrap();
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    store.write_state(b"first").unwrap();
+    SLOT_NAMES.iter().for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
+    store.write_state(b"second").unwrap();
+    drop(store);
+    assert_eq!(
+        read_recovery(&directory),
+        Recovery { state: Some(b"second".into()), damage: None, has_completed_write: true }
+    );
 }
 
 #[test]
@@ -169,9 +263,9 @@ fn a_locked_or_newer_directory_is_refused() {
     let first = Store::open(directory.path()).unwrap();
     assert!(get_open_error(&directory).contains("another agent is using"));
     drop(first);
-    let record = Record { format_version: 2, sequence: 9, state: b"" };
-    fs::write(directory.path().join("state.1"), record.encode_file(0)).unwrap();
-    assert!(get_open_error(&directory).contains("format version is 2"));
+    let record = Record { format_version: 3, sequence: 9, state: b"" };
+    fs::write(directory.path().join("state.1"), record.encode_record()).unwrap();
+    assert!(get_open_error(&directory).contains("format version is 3"));
 }
 
 #[test]
@@ -180,5 +274,5 @@ fn the_directory_does_not_grow() {
     let (mut store, _) = Store::open(directory.path()).unwrap();
     (0..100).for_each(|index| store.write_state(&vec![1; 30 * index]).unwrap());
     let sizes = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
-    assert_eq!(sizes.collect::<Vec<_>>(), [8192, 8192]);
+    assert_eq!(sizes.collect::<Vec<_>>(), [65_536, 65_536]);
 }

@@ -14,7 +14,7 @@ use super::{
     RETENTION_TIME, StoredArchive, get_chunk_interval,
 };
 use crate::crypto::encode_value;
-use crate::delivery::Replica;
+use crate::delivery::{Replica, get_write_interval};
 use crate::environment::Environment;
 use crate::health::Health;
 use crate::manifest::SignedManifest;
@@ -166,7 +166,8 @@ impl Archive {
                 entries.push(LogEntry::Part(part.content.clone()));
             }
         }
-        entries.extend(self.replica.take_changes().into_iter().map(LogEntry::Replica));
+        let changes = self.replica.take_changes(environment.now, get_write_interval(&environment.mesh));
+        entries.extend(changes.into_iter().map(LogEntry::Replica));
         if !entries.is_empty() {
             let mut bytes = Vec::from_iter(entries.iter().flat_map(|entry| encode_entry(environment, entry)));
             let rewrites = self.replica.list_rewrites(environment.now, bytes.len()).into_iter();

@@ -27,6 +27,7 @@ pub(crate) use self::placement::list_holders;
 pub use self::replica::{IndexPage, MAX_REPLICA_BYTES};
 pub(crate) use self::replica::{Replica, ReplicaChange};
 use self::replication::Replication;
+pub(crate) use self::replication::get_write_interval;
 pub use self::report::{
     ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, MAX_VOLUME, ReportId, SignedReport, get_key_prefix,
 };

@@ -77,6 +77,7 @@ pub(crate) struct Replica {
     /// The first serial number that has not been written, and the removals that have not.
     unsaved_serial: u32,
     unsaved_removals: Vec<ReportId>,
+    next_write_time: Instant,
     /// When the boots' last reports were last written, and the bytes that the log has got since.
     rewrite: Option<(Instant, usize)>,
     /// The acknowledgments that wait for the next write, those that wait for the outstanding one, and those that are due.
@@ -183,13 +184,26 @@ impl Replica {
         core::mem::take(&mut self.acknowledgments[2])
     }
 
-    /// Returns what to append to the log, whose earlier writes must be durable.
-    pub fn take_changes(&mut self) -> Vec<ReplicaChange> {
+    /// Returns when the unsaved changes may be written, if there are any.
+    pub(super) fn find_write_time(&self) -> Option<Instant> {
+        (self.unsaved_serial != self.next_serial || !self.unsaved_removals.is_empty())
+            .then_some(self.next_write_time)
+    }
+
+    /// Returns what to append to the log, whose earlier writes must be durable. Each write wears a whole page of flash, so
+    /// the changes of one `interval` share a write.
+    pub fn take_changes(&mut self, now: Instant, interval: Duration) -> Vec<ReplicaChange> {
+        let [_, outstanding, due] = &mut self.acknowledgments;
+        due.append(outstanding);
+        match self.find_write_time() {
+            Some(time) if now < time => return Vec::new(),
+            Some(_) => self.next_write_time = now + interval,
+            None => {}
+        }
         let mut changes = Vec::from_iter(self.unsaved_removals.drain(..).map(ReplicaChange::HandedOver));
         changes.extend(self.reports.range(self.unsaved_serial..).map(|(_, held)| held.to_change()));
         self.unsaved_serial = self.next_serial;
         let [queued, outstanding, due] = &mut self.acknowledgments;
-        due.append(outstanding);
         if changes.is_empty() { due } else { outstanding }.append(queued);
         changes
     }

@@ -35,6 +35,11 @@ fn get_spread_time(mesh: &Mesh) -> Duration {
     estimate_fetch_time(mesh).min(mesh.get_policy().period / 3)
 }
 
+/// Returns the least time between two writes of a replica. Its senders wait longer for their acknowledgments.
+pub(crate) fn get_write_interval(mesh: &Mesh) -> Duration {
+    get_spread_time(mesh) / 5
+}
+
 fn compute_batch_id(reports: &[SignedReport]) -> Digest {
     Digest::compute("report batch", reports)
 }
@@ -267,5 +272,9 @@ impl Deliveries {
         } else {
             self.replication.handover = None;
         }
+        replica
+            .find_write_time()
+            .into_iter()
+            .for_each(|time| _ = runtime.environment.poll_deadline(Timer::ReplicaWrite, time));
     }
 }

@@ -176,7 +176,7 @@ fn a_flood_of_reports_displaces_only_those_of_its_sender() {
 #[test]
 fn the_last_report_of_a_boot_never_expires_and_is_rewritten_before_the_log_drops_it() {
     let mut replica = create_replica(0, 0..5);
-    assert_eq!(replica.take_changes().len(), 5);
+    assert_eq!(replica.take_changes(Instant(0), Duration::ZERO).len(), 5);
     assert_eq!(replica.list_rewrites(Instant(0), 0).len(), 1);
     assert_eq!(replica.list_rewrites(Instant(0), 1000).len(), 0);
     assert_eq!(replica.list_rewrites(Instant(0), MAX_ARCHIVE_BYTES / 2).len(), 1);
@@ -186,7 +186,7 @@ fn the_last_report_of_a_boot_never_expires_and_is_rewritten_before_the_log_drops
 
     let mut changes = replica.list_rewrites(later, 0);
     replica.remove_report(create_report(2, 0).get_id());
-    changes.extend(replica.take_changes());
+    changes.extend(replica.take_changes(Instant(0), Duration::ZERO));
     let mut restored = Replica::default();
     restored.restore_changes(Instant(0), changes);
     assert_eq!(Vec::from_iter(restored.list_reports()), [&create_report(1, 4)]);
@@ -196,10 +196,26 @@ fn the_last_report_of_a_boot_never_expires_and_is_rewritten_before_the_log_drops
 fn an_acknowledgment_is_due_only_after_the_write_of_its_report() {
     let mut replica = create_replica(0, 0..1);
     replica.queue_acknowledgment(NodeId(1), Digest::default());
-    assert_eq!(replica.take_changes().len(), 1);
+    assert_eq!(replica.take_changes(Instant(0), Duration::ZERO).len(), 1);
     assert!(!replica.has_due_acknowledgments());
-    assert_eq!(replica.take_changes().len(), 0);
+    assert_eq!(replica.take_changes(Instant(0), Duration::ZERO).len(), 0);
     assert_eq!(replica.take_due_acknowledgments(), [(NodeId(1), Digest::default())]);
+}
+
+#[test]
+fn the_reports_of_one_interval_share_a_write_and_wait_for_it() {
+    let (mut replica, interval) = (create_replica(0, 0..1), Duration::from_secs(20));
+    assert_eq!(replica.take_changes(Instant(0), interval).len(), 1);
+    for index in 1..4 {
+        let now = Instant(0) + Duration::from_secs(index.into());
+        replica.insert_report(now, DEVICE, create_report(1, index));
+        replica.queue_acknowledgment(NodeId(index), Digest::default());
+        assert!(replica.take_changes(now, interval).is_empty() && !replica.has_due_acknowledgments());
+    }
+    let end = replica.find_write_time().unwrap();
+    assert_eq!((end, replica.take_changes(end, interval).len()), (Instant(0) + interval, 3));
+    assert!(replica.take_changes(end, interval).is_empty());
+    assert_eq!(replica.take_due_acknowledgments().len(), 3);
 }
 
 /// Reads all `replicas` at `unix_s`. The first garbles its reports if `is_garbling`. Returns the number of new reports, and of

@@ -1,6 +1,7 @@
 //! What an operator should know about a plan: weak spots, predicted cost, and the links that would help most.
 
 mod blocks;
+mod budget;
 mod committees;
 mod iterations;
 mod prediction;
@@ -12,6 +13,7 @@ use nexmoor_core::robustness::find_robust_nodes;
 use serde::Serialize;
 
 use self::blocks::Blocks;
+pub use self::budget::{DeviceBudget, ResourceUse};
 pub use self::committees::CommitteeReport;
 pub use self::iterations::IterationPrediction;
 pub use self::prediction::Prediction;
@@ -57,6 +59,8 @@ pub struct Report<Name = String> {
     pub exposure: usize,
     /// The modelled time and airtime.
     pub prediction: Prediction<Name>,
+    /// The modelled memory, CPU time and disk writes.
+    pub device_budget: DeviceBudget,
     /// New links between devices that are probably in range, the best first. Each is rated with those before it in place.
     pub suggested_links: Vec<SuggestedLink<Name>>,
     /// What each stage's processor reported.
@@ -210,6 +214,7 @@ impl<Name> Report<Name> {
                 get_name,
             ),
             prediction,
+            device_budget: DeviceBudget::from_plan(plan),
             stages,
             warnings,
         }

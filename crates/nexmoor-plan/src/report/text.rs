@@ -99,7 +99,7 @@ impl<Name: Display> Display for Report<Name> {
              cells, {level_count} zone levels\n",
             self.manifest_bytes as f64 / 1e3
         )?;
-        write!(formatter, "{}", self.prediction)?;
+        write!(formatter, "{}\n{}", self.prediction, self.device_budget)?;
         for stage in self.stages.iter().filter(|stage| !stage.notes.is_empty()) {
             writeln!(formatter, "\nStage {} ({}):", stage.name, stage.processor)?;
             stage.notes.iter().try_for_each(|note| writeln!(formatter, "  {note}"))?;

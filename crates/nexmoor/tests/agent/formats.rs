@@ -34,11 +34,13 @@ async fn a_neighbor_of_another_release_is_a_version_mismatch_and_no_fault() {
     assert!(!has_problem(&status, "version_mismatch"));
 }
 
-/// Returns the content of a slot file whose state has a further byte, and valid checksums.
+/// Returns a slot file of format version 1 with valid checksums, whose state is the snapshot of `slot` and a further byte.
 fn extend_state(slot: &[u8]) -> Vec<u8> {
     let (header, rest) = slot[size_of::<Digest>()..].split_first_chunk::<9>().unwrap();
-    let (length, rest) = rest.split_first_chunk().unwrap();
-    let mut state = [&rest[..u32::from_le_bytes(*length) as usize - size_of::<Digest>()], &[1]].concat();
+    let (header, (length, rest)) = ([&[1], &header[1..]].concat(), rest.split_first_chunk().unwrap());
+    let entry = &rest[9 + size_of::<Digest>()..u32::from_le_bytes(*length) as usize];
+    let snapshot = lz4_flex::block::decompress_size_prepended(entry).unwrap();
+    let mut state = [&snapshot[..snapshot.len() - size_of::<Digest>()], &[1]].concat();
     state.extend(Digest::compute("stored state", &state[..]).0);
     let body = [&header[..], &(state.len() as u32).to_le_bytes(), &state].concat();
     [&Digest::compute("slot", &body).0[..], &body].concat().repeat(2)
