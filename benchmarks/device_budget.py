@@ -49,7 +49,10 @@ def read_totals(process_id: int) -> tuple[float, float]:
 
 def print_distribution(name: str, values: list[float]) -> None:
     percentile = sorted(values)[len(values) * 99 // 100]
-    print(f"{name}: median {statistics.median(values):.1f}, p99 {percentile:.1f}, max {max(values):.1f}", flush=True)
+    print(
+        f"{name}: median {statistics.median(values):.1f}, p99 {percentile:.1f}, max {max(values):.1f}",
+        flush=True,
+    )
 
 
 def measure_mesh(options: argparse.Namespace, processes: list["subprocess.Popen[bytes]"]) -> None:
@@ -68,7 +71,10 @@ def measure_mesh(options: argparse.Namespace, processes: list["subprocess.Popen[
     def deliver_water(index: int) -> bool:
         claim = {"claim_id": str(time.time())}
         status, grant = send_request(index, "/v1/claims?timeout_s=0", claim)
-        return status == 200 and send_request(index, "/v1/deliveries", claim | {"delivered": grant["granted"]})[0] == 200
+        return (
+            status == 200
+            and send_request(index, "/v1/deliveries", claim | {"delivered": grant["granted"]})[0] == 200
+        )
 
     def has_allocation(index: int) -> bool:
         return bool((send_request(index, "/v1/binding/allocation")[1] or {}).get("label") == "settled")
@@ -80,7 +86,11 @@ def measure_mesh(options: argparse.Namespace, processes: list["subprocess.Popen[
         """Runs from shortly after the start of a cycle to the same time in the next."""
         agent = f"--agent=127.0.0.1:{API_BASE_PORT}"
         quota = f"quota_m3={options.devices * random.uniform(1, 1.1)}"
-        subprocess.run([options.program, "set-parameter", quota, f"--key={plan}/daily.key", "--no-wait", agent], check=False)
+        subprocess.run(
+            [options.program, "set-parameter", quota, f"--key={plan}/daily.key", "--no-wait", agent],
+            check=False,
+            stdout=subprocess.DEVNULL,
+        )
         input_count = run_at_each_device(submit_input)
         sleep_until(options.period_s * 0.6)
         settled_count = run_at_each_device(deliver_water if has_valves else has_allocation)
@@ -89,8 +99,14 @@ def measure_mesh(options: argparse.Namespace, processes: list["subprocess.Popen[
 
     scenario, plan = options.directory / "scenario", options.directory / "plan"
     run_command("generate", "calm", f"--nodes={options.devices}", "--seed=1", f"--out={scenario}")
-    settings = [f"--set=period={options.period_s}s", f"--set=input_window={WINDOW_S}s", "--set=radio_profile=wisun"]
-    report = json.loads(run_command("--json", "plan", scenario, f"--out={plan}", f"--base-port={UDP_BASE_PORT}", *settings))
+    settings = [
+        f"--set=period={options.period_s}s",
+        f"--set=input_window={WINDOW_S}s",
+        "--set=radio_profile=wisun",
+    ]
+    report = json.loads(
+        run_command("--json", "plan", scenario, f"--out={plan}", f"--base-port={UDP_BASE_PORT}", *settings)
+    )
     print("predicted:", report["device_budget"], "manifest bytes:", report["manifest_bytes"], flush=True)
     with (scenario / "nodes.csv").open() as file:
         names = [row["node_id"] for row in csv.DictReader(file)]
@@ -112,9 +128,18 @@ def measure_mesh(options: argparse.Namespace, processes: list["subprocess.Popen[
         after = [read_totals(process.pid) for process in processes]
         print(f"{cycle_count} cycles {'with' if has_valves else 'without'} valves:")
         for column, name in enumerate(["CPU ms in a cycle", "written kB in a cycle"]):
-            print_distribution(name, [(end[column] - start[column]) / cycle_count for start, end in zip(before, after, strict=True)])
+            print_distribution(
+                name,
+                [
+                    (end[column] - start[column]) / cycle_count
+                    for start, end in zip(before, after, strict=True)
+                ],
+            )
         for field in ["VmRSS", "VmHWM", "RssAnon"]:
-            print_distribution(f"{field} MB", [read_field(process.pid, "status", field) * 1024 / 1e6 for process in processes])
+            print_distribution(
+                f"{field} MB",
+                [read_field(process.pid, "status", field) * 1024 / 1e6 for process in processes],
+            )
 
 
 def main() -> None:

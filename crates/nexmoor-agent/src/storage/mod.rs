@@ -206,6 +206,9 @@ impl Store {
         });
         if let Ok(offset) = result {
             self.is_directory_synced = true;
+            // Linux caches a long write in large folios, and a change of one page makes its whole folio dirty.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
             self.ends[slot] = file
                 .metadata()
                 .ok()

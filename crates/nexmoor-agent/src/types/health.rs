@@ -74,13 +74,13 @@ impl LinkQuality {
 
     fn from_measurement(mesh: &Mesh, link: &Link, health: &LinkHealth) -> Self {
         let attempt_count = f64::from(mesh.get_manifest().radio.mac_retry_count) + 1.0;
-        let prior_count = f64::from(link.loss).powf(attempt_count) * PRIOR_FRAME_COUNT;
+        let prior_count = libm::pow(link.loss.into(), attempt_count) * PRIOR_FRAME_COUNT;
         let frame_loss = (f64::from(health.lost_frame_count.min(health.frame_count)) + prior_count)
             / (f64::from(health.frame_count) + PRIOR_FRAME_COUNT);
         // The retries of a MAC hide the loss of a good link.
         let is_hidden =
             attempt_count > 1.0 && (health.condition == LinkCondition::Good || health.lost_frame_count == 0);
-        let loss = if is_hidden { link.loss.into() } else { frame_loss.powf(attempt_count.recip()) };
+        let loss = if is_hidden { link.loss.into() } else { libm::pow(frame_loss, attempt_count.recip()) };
         let delay_ms = if health.frame_count == 0 {
             link.delay_ms.into()
         } else {

@@ -1,0 +1,22 @@
+# Repeaters and link advice
+
+## Repeaters
+
+A mast between two farms needed a dummy well, and its status always had `no_input`.
+
+| option | problem |
+| --- | --- |
+| a node outside the membership, which only forwards | a second kind of device in routes, link reports, clocks, manifests and upgrades |
+| no flag: a device without a well is accepted | a forgotten line of wells.csv would silently stop a pump from counting, and a corrupt mast could claim water |
+| **a flag in the manifest that makes every input invalid** | chosen: one check in `validate_input`, which tables, summaries and the ledger already call |
+
+The price is that a repeater counts toward the quorum, may sit in a committee, and sends a record in each cycle. That record is also what shows that it is alive.
+
+## Ranking links
+
+The report took three links by the devices that they add to the largest 2-connected block, and then three by time. For 4,000 devices, 15 such links had lowered the cut vertices only from 396 to 349.
+The count of cut vertices is the wrong measure, since most cut off one device. The **exposure**, the sum of the devices that each cuts off, is proportional to the expected loss from single failures.
+
+Each step now estimates both gains for all candidates, rates the best eight exactly, and takes the highest sum of the shares of time and of exposure. Pairs at up to twice the range are candidates with a repeater, at half the score.
+
+RESULTS
