@@ -377,14 +377,13 @@ test("a failed link, a device's own problem and the cause of a late cycle", asyn
   const cluster = await startGrid(context, 5);
   const [agent, ledger] = [cluster.devices[0].api_address, join(createDirectory(), "ledger.sqlite")];
   runCommand("cluster", "fault", cluster.dashboard_url, "cut-link", "10", "11");
-  runCommand("submit", "--agent", cluster.devices[11].api_address, "--delete");
   const recorder = await startCommand(context, "record", ledger, "--agent", agent);
   const page = await openPage(context, (await startCommand(context, "dashboard", "--ledger", ledger)).dashboard_url);
   await waitForText(page, "#faulty-links", "10 to 11 failed");
   await waitForText(page, "#list-problems b", /^[1-9]/);
   await page.locator("#faulty-links button", { hasText: "11" }).click();
   await waitForText(page, "#device-links", "Link to 10failed");
-  await waitForText(page, "#card", "Problem: it has no input.");
+  await waitForText(page, "#card", "Problem: its input is over 3 periods old.");
   await recorder.stopCommand();
 
   runSql(ledger, `UPDATE round_steps SET sent_s = 40, path = '["<b>9</b>"]' WHERE kind = 'settled'`);

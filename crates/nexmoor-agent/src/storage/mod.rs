@@ -27,6 +27,8 @@ use crate::device_directory::get_parent_directory;
 const SLOT_NAMES: [&str; 2] = ["state.0", "state.1"];
 /// A slot has room for this many snapshots, so that few writes are one.
 const SNAPSHOTS_PER_SLOT: usize = 16;
+/// The attempts of [`Store::read_state`].
+const MAX_READ_COUNT: usize = 8;
 
 /// What the data directory held at the start.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -82,8 +84,14 @@ impl Store {
 
     /// Returns the newest intact state at `path`, while another agent may hold the lock and write.
     pub fn read_state(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
-        let directory = File::open(path).map_err(|error| FileError::new(path, error))?;
-        Ok(Self::read_directory(directory, path)?.1.state)
+        // Writes between the reads of the two slots can make one look outdated and the other torn.
+        for _ in 0..MAX_READ_COUNT {
+            let directory = File::open(path).map_err(|error| FileError::new(path, error))?;
+            if let state @ Some(_) = Self::read_directory(directory, path)?.1.state {
+                return Ok(state);
+            }
+        }
+        Ok(None)
     }
 
     fn read_directory(directory: File, path: &Path) -> Result<(Self, Recovery), FileError> {
