@@ -29,7 +29,11 @@ function createLateCycle({ start_s, duration_s, cause, steps }, index) {
     createTableRow([
       formatName(kind),
       ...[sent_s, arrived_s].map((timeS) => timeS?.toFixed(1) ?? ""),
-      path.join(" > "),
+      createElement(
+        "span",
+        { title: path.join(" > ") },
+        path.length > 3 ? `${path[0]} to ${path.at(-1)}, ${path.length - 1}\u00a0hops` : path.join(" > "),
+      ),
     ]);
   const table = createElement(
     "table",
