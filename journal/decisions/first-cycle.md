@@ -1,5 +1,7 @@
 # Why is the first cycle of 4,000 devices slow?
 
+The causes below have since been traced and removed. [The way up](way-up.md#why-the-first-cycle-was-slow) has the result.
+
 Figures are for `valley` on Wi-SUN, in seconds from the end of the input window, from `nexmoor simulate --cycles 1 --trace-rounds`. The scenario and the simulation have the same seed.
 
 ## The problem

@@ -36,6 +36,8 @@ pub(crate) enum Event<S, D> {
     Opened(Gather<S>),
     /// Moves the deadline of the gather to this time, if that is later.
     Extended(Instant),
+    /// Moves the earliest end of the gather to this time.
+    Postponed(Instant),
     /// Ends the gather without a draft.
     Cancelled,
     /// A source has answered the gather.
@@ -118,6 +120,10 @@ impl<S: Ord, D> Aggregator<S, D> {
             }
             (state, Event::Extended(time)) => {
                 self.gather.iter_mut().for_each(|gather| gather.deadline = gather.deadline.max(time));
+                state
+            }
+            (state, Event::Postponed(time)) => {
+                self.gather.iter_mut().for_each(|gather| gather.earliest_end = time);
                 state
             }
             (state, Event::Cancelled) => {

@@ -105,6 +105,11 @@ impl PollTimes {
         }
     }
 
+    /// Returns by when a reading from the window's last moment has usually arrived.
+    pub fn get_margin_end(&self) -> Instant {
+        self.earliest_end + (self.overdue_time - self.earliest_end) / 2
+    }
+
     /// Returns whether the poll ends with an input window.
     pub fn has_window(&self) -> bool {
         self.silence_start != Instant::NEVER

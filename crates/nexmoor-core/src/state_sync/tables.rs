@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use super::Fetch;
 use crate::crypto::Digest;
+use crate::environment::Environment;
 use crate::manifest::Sites;
 use crate::runtime::{Runtime, Verdict};
 use crate::table::Table;
@@ -122,12 +123,14 @@ impl TableSync {
         // The first member of a site brings the table there, and the others get it from that member.
         let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
         let site = configuration.get_sites(&runtime.environment.mesh, self.region).find_site(node);
-        let time = *self.idle_since.get_or_insert(runtime.environment.now)
-            + runtime.environment.timing.get_local_timeout();
-        if is_spare
-            && site.is_some_and(|site| runtime.select_leader(&site.members) != Some(node))
-            && !runtime.environment.poll_deadline(Timer::SpareTableFetch, time)
-        {
+        let Environment { mesh, timing, now, .. } = &runtime.environment;
+        let is_later = site.is_some_and(|site| runtime.select_leader(&site.members) != Some(node));
+        // The regions fetch in turn, since their third sites share the center's relays, and colliding frames are sent many times.
+        let (index, count) = (mesh.find_region_index(self.region).unwrap_or(0), mesh.get_regions().len());
+        let turn = timing.get_local_timeout().min(mesh.get_policy().period / (4 * count as u32));
+        let delay = turn * index as u32 + timing.get_local_timeout() * is_later.into();
+        let time = *self.idle_since.get_or_insert(*now) + delay;
+        if is_spare && !runtime.environment.poll_deadline(Timer::SpareTableFetch, time) {
             return;
         }
         let base = self.decided[0].as_ref().map(|base| base.get_digest().to_prefix());

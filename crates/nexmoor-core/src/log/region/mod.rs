@@ -15,6 +15,7 @@ use self::collector::{Collector, Progress};
 use self::context::{Action, Actions, Context, Device};
 use self::delivery::DraftSender;
 use self::intake::Delivery;
+pub(super) use self::triggers::has_window_reading;
 use super::batches::Batches;
 use super::chunks::{AttestedChunk, verify_record};
 use super::pool::VerifiedRecord;

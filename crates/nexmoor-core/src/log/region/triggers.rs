@@ -45,7 +45,7 @@ fn is_straggler(environment: &Environment, record: &Record) -> bool {
 }
 
 /// Returns whether the input of `record` was submitted in the window of this cycle.
-pub(super) fn has_window_reading(environment: &Environment, record: &Record) -> bool {
+pub(crate) fn has_window_reading(environment: &Environment, record: &Record) -> bool {
     let (policy, cycle) = (environment.mesh.get_policy(), environment.get_cycle_position().cycle);
     record.input.as_ref().is_some_and(|input| {
         (policy.get_cycle_start(cycle).as_secs()..policy.get_window_end(cycle).as_secs())

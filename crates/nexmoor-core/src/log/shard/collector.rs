@@ -5,6 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::pending::{BatchTimes, PendingRecords, Urgency};
 use crate::aggregator::{self, Aggregator, Cause, Event, Gather, State};
 use crate::crypto::Digest;
 use crate::log::chunks::{AttestedChunk, CHUNK_SIZE, Chunk};
@@ -38,13 +39,15 @@ pub(super) struct Context<'a> {
     pub has_replicas: bool,
     /// Whether a provisional record leaves the poll open.
     pub polls_provisional: bool,
-    /// The pause in the arrivals after which a batch closes, and the least time between two receipts.
-    pub quiet_time: Duration,
+    pub times: BatchTimes,
+    /// The least time between two receipts.
     pub receipt_interval: Duration,
     /// When this device got its latest outcome.
     pub outcome_time: Instant,
     /// The least time between two batches with a record that its device keeps repeating.
     pub redelivery_interval: Duration,
+    /// Returns whether a record's input was submitted in the window of this cycle.
+    pub is_window_reading: &'a dyn Fn(&Record) -> bool,
     pub is_reachable: &'a dyn Fn(NodeId) -> bool,
 }
 
@@ -92,15 +95,6 @@ pub(super) struct Poll {
     lacking_reference: Option<ChunkId>,
 }
 
-/// The records that the latest batch lacks.
-#[derive(Clone, Copy)]
-struct Pending {
-    /// When the first and the latest have arrived.
-    times: [Instant; 2],
-    /// Whether one cannot wait for the scheduled round.
-    is_urgent: bool,
-}
-
 /// A record that a certified batch holds.
 struct Passed {
     signed: Arc<Signed<Record>>,
@@ -123,7 +117,7 @@ pub(super) struct ShardCollector {
     /// Oldest first.
     unconfirmed: Vec<Unconfirmed>,
     poll: Option<Poll>,
-    pending: Option<Pending>,
+    pending: PendingRecords,
     passed: BTreeMap<NodeId, Passed>,
     /// The reference once every certified batch is decided.
     predicted: Arc<Reference>,
@@ -145,7 +139,7 @@ impl ShardCollector {
             aggregator,
             unconfirmed,
             poll: None,
-            pending: None,
+            pending: PendingRecords::default(),
             passed,
             predicted,
             receipts,
@@ -195,17 +189,10 @@ impl ShardCollector {
         passed.filter(|record| !record.is_provisional).map(|record| record.node).collect()
     }
 
-    fn insert_record(&mut self, now: Instant, signed: &Arc<Signed<Record>>, is_urgent: bool) {
+    fn insert_record(&mut self, context: &Context<'_>, signed: &Arc<Signed<Record>>, urgency: Urgency) {
         if self.pool.insert_record(&VerifiedRecord::Signed(signed.clone()), false) {
-            self.unsent_since.get_or_insert(now);
-            let new = Pending { times: [now; 2], is_urgent };
-            let pending = self.pending.get_or_insert(new);
-            // Beside an urgent record, the others do not postpone the batch.
-            match (pending.is_urgent, is_urgent) {
-                (true, false) => {}
-                (false, true) => *pending = new,
-                _ => pending.times[1] = now,
-            }
+            self.unsent_since.get_or_insert(context.now);
+            self.pending.add_record(context.now, urgency, &context.times);
         }
     }
 
@@ -218,6 +205,9 @@ impl ShardCollector {
         needs_reply: bool,
     ) -> bool {
         let (record, version) = (&signed.content, signed.content.record_version);
+        let (held, is_reading) = (self.find_record(record.node), (context.is_window_reading)(record));
+        let is_new_reading = is_reading && held.is_none_or(|held| held.input != record.input);
+        let is_further = is_new_reading && held.is_some_and(context.is_window_reading);
         if let Some(poll) = self.poll.as_mut().filter(|poll| answers_poll(context, record, poll.round)) {
             // While records arrive, the others may be in a queue.
             let grace = poll.times.deadline - poll.times.earliest_end;
@@ -225,6 +215,10 @@ impl ShardCollector {
                 self.aggregator.handle_event(Event::Extended(
                     (context.now + grace / 2).min(poll.times.deadline + grace * 2),
                 ));
+            }
+            // A device that answers without a reading of the window, or with a further one, may take another at its last moment.
+            if context.now < poll.times.earliest_end && (is_further || !is_reading) {
+                self.aggregator.handle_event(Event::Postponed(poll.times.get_margin_end()));
             }
             self.aggregator.handle_event(Event::Heard(record.node));
         }
@@ -238,11 +232,17 @@ impl ShardCollector {
             .filter(|passed| passed.signed.content.record_version.boot == version.boot);
         // An unconfirmed boot waits for a round or for a hint.
         let boot_count = record.ancestry.boots.len();
-        let is_urgent = record.trigger > RoundTrigger::Background
+        let is_urgent = record.trigger == RoundTrigger::FullPoll
+            || (context.window_start.is_none() && self.aggregator.get_gather().is_none() && is_new_reading)
             || (!record.is_input_current || boot_count > 0)
                 && passed
                     .as_ref()
                     .is_none_or(|passed| passed.signed.content.ancestry.boots.len() != boot_count);
+        let urgency = match () {
+            _ if is_urgent => Urgency::Urgent,
+            _ if record.trigger == RoundTrigger::Urgent => Urgency::Client,
+            _ => Urgency::Reading,
+        };
         let is_latest = |passed: &&&mut Passed| passed.signed.content.record_version == version;
         let passed_time = passed.as_ref().filter(is_latest).map(|passed| passed.close_time);
         let (mut is_redundant, mut is_outdated) = (false, false);
@@ -267,7 +267,7 @@ impl ShardCollector {
         if (!is_redundant || is_stale)
             && passed.is_none_or(|passed| passed.signed.content.record_version != version)
         {
-            self.insert_record(context.now, signed, is_urgent);
+            self.insert_record(context, signed, urgency);
         }
         if needs_reply {
             self.receipts.add_receipt(record);
@@ -289,6 +289,7 @@ impl ShardCollector {
         if self.poll.as_ref().is_some_and(|poll| poll.id == id) {
             return None;
         }
+        self.drop_stream(context);
         let answers = |record: &Record| answers_poll(context, record, *round);
         let unconfirmed = self.unconfirmed.iter().flat_map(|unconfirmed| &unconfirmed.draft.batch.records);
         let on_way = BTreeSet::from_iter(unconfirmed.map(|record| record.node));
@@ -299,7 +300,7 @@ impl ShardCollector {
                 (Some(record), _) if answers(record) => {}
                 (None, Some(signed)) if answers(&signed.content) && on_way.contains(&node) => {}
                 (None, Some(signed)) if answers(&signed.content) => {
-                    self.insert_record(context.now, &signed, false)
+                    self.insert_record(context, &signed, Urgency::Reading)
                 }
                 _ => _ = unheard.insert(node),
             }
@@ -385,7 +386,8 @@ impl ShardCollector {
     /// pool, each with whether its device waits for a receipt.
     pub fn take_records(&mut self, has_site_changed: bool) -> Vec<(Arc<Signed<Record>>, bool)> {
         self.aggregator.handle_event(Event::Abandoned);
-        (self.pending, self.unsent_since) = (None, None);
+        self.pending.clear_records();
+ self.unsent_since = None;
         let mut records = BTreeMap::new();
         for Unconfirmed { draft, .. } in self.unconfirmed.extract_if(.., |_| has_site_changed) {
             let signed = draft.chunks.iter().flat_map(|(_, chunk)| chunk.get_signed_records());
@@ -399,23 +401,37 @@ impl ShardCollector {
         records.into_iter().map(|(node, signed)| (signed, self.receipts.remove_receipt(node))).collect()
     }
 
+    /// Drops the records of a stream that has lasted until the window, whose poll asks each device for a newer one.
+    fn drop_stream(&mut self, context: &Context<'_>) {
+        let is_stale = |start| self.pending.find_first_arrival(None).is_some_and(|first| first < start);
+        if context.window_start.is_some_and(is_stale)
+            && self.pending.is_streaming(&context.times)
+            && self.get_open_poll().is_none()
+            && self.get_uncertified_draft().is_none()
+        {
+            self.pool.take_records(|pooled| !(context.is_window_reading)(&pooled.record));
+            self.pending.clear_records();
+            if !self.pool.is_empty() {
+                self.pending.add_record(context.now, Urgency::Reading, &context.times);
+            }
+        }
+    }
+
     /// Returns when the pending records need a batch of their own. Readings of the window wait for the early batch or for the
     /// end of the poll, unless that end is overdue.
     fn find_trigger_time(&self, context: &Context<'_>) -> Option<Instant> {
-        let Pending { times: [first, latest], is_urgent } =
-            self.pending.filter(|_| self.unconfirmed.len() < MAX_UNCONFIRMED_COUNT)?;
-        let time = (latest + context.quiet_time).min(first + context.quiet_time * 4);
-        let Some(Poll { times, .. }) = self.get_open_poll() else {
-            // The storing site waits only briefly for a further reading from the window's last moment.
-            let is_further = self
-                .poll
-                .as_ref()
-                .is_some_and(|poll| poll.times.has_window() && first < poll.times.overdue_time);
-            let time = if is_further { first } else { time };
-            return (is_urgent || context.window_start.is_none_or(|start| first < start)).then_some(time);
-        };
-        let scheduled = [times.early_time, times.get_halfway_time()].into_iter().filter(|time| first < *time);
-        scheduled.chain((is_urgent && time + context.quiet_time < times.earliest_end).then_some(time)).min()
+        let first = self.pending.find_first_arrival(None).filter(|_| self.unconfirmed.len() < MAX_UNCONFIRMED_COUNT)?;
+        let prompt_time = self.pending.find_prompt_time(&context.times);
+        if let Some(Poll { times, .. }) = self.get_open_poll() {
+            let scheduled = [times.early_time, times.get_halfway_time()].into_iter().filter(|time| first < *time);
+            return scheduled.chain(prompt_time.filter(|time| *time + context.times.quiet_time < times.earliest_end)).min();
+        }
+        // The storing site waits only briefly for a further reading from the window's last moment.
+        let is_further = |time: &Instant| self.poll.as_ref().is_some_and(|poll| poll.times.has_window() && *time < poll.times.overdue_time);
+        match self.pending.find_first_arrival(Some(Urgency::Urgent)).filter(is_further) {
+            None if context.window_start.is_some_and(|start| first >= start) => prompt_time,
+            time => time.or_else(|| self.pending.find_close_time(&context.times)),
+        }
     }
 
     fn send_chunks(&mut self, context: &Context<'_>, is_flushing: bool, actions: &mut Vec<Action>) {
@@ -427,6 +443,10 @@ impl ShardCollector {
     /// Sends the signers each full chunk, and all records once before the silence.
     fn inform_signers(&mut self, context: &Context<'_>, actions: &mut Vec<Action>) {
         let start = self.get_open_poll().map_or(Instant::NEVER, |poll| poll.times.silence_start);
+        // Most records of a stream are replaced before a batch takes them.
+        if context.window_start.is_none() && self.get_open_poll().is_none() && self.pending.is_streaming(&context.times) {
+            return;
+        }
         if context.now < start {
             self.send_chunks(context, false, actions);
             let is_due = start != Instant::NEVER && self.unsent_since.is_some();
@@ -439,7 +459,7 @@ impl ShardCollector {
     }
 
     fn close_batch(&mut self, context: &Context<'_>, ends_gather: bool, actions: &mut Vec<Action>) {
-        self.pending = None;
+        self.pending.clear_records();
         self.send_chunks(context, true, actions);
         let gather = self.aggregator.get_gather().filter(|gather| gather.earliest_end <= context.now);
         let waived = self.poll.as_ref().zip(gather).map(|(poll, gather)| {
@@ -470,6 +490,7 @@ impl ShardCollector {
     /// Does the work that is due.
     pub fn poll_actions(&mut self, context: &Context<'_>) -> Vec<Action> {
         let (now, mut actions) = (context.now, Vec::new());
+        self.drop_stream(context);
         match self.receipts.find_due_time() {
             Some(time) if time <= now => {
                 let (recipients, body) = self.receipts.take_reply(now, context.receipt_interval);

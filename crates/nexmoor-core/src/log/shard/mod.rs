@@ -3,14 +3,17 @@
 //! Invariant: a member signs a shard batch only of records of that shard whose signatures it has verified.
 
 mod collector;
+mod pending;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::collector::{Action, Context, Draft, ShardCollector, Unconfirmed};
+use self::pending::BatchTimes;
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
 use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, polls_provisional};
+use super::region::has_window_reading;
 use super::references::{Reference, count_input_fields};
 use crate::crypto::Digest;
 use crate::manifest::Committee;
@@ -95,6 +98,7 @@ impl ShardMember {
     ) -> T {
         let Runtime { environment, transport, .. } = runtime;
         let (mesh, position, now) = (&environment.mesh, environment.get_cycle_position(), environment.now);
+        let (policy, window_end) = (mesh.get_policy(), environment.get_cycle_start() + position.window);
         let context = Context {
             now,
             node: environment.node,
@@ -103,7 +107,15 @@ impl ShardMember {
             window_start: position.is_in_window.then(|| environment.get_cycle_start()),
             has_replicas: mesh.get_policy().input_replicas > 0,
             polls_provisional: polls_provisional(mesh),
-            quiet_time: self.transit_time / 4,
+            times: BatchTimes {
+                quiet_time: self.transit_time / 4,
+                // The poll must ask the devices whose records are dropped.
+                max_stream_pause: if policy.input_replicas > 0 && polls_provisional(mesh) { policy.deadline / 4 } else { Duration::ZERO },
+                window_end,
+                round_end: window_end + policy.deadline / 2,
+                flush_time: window_end + position.period.saturating_sub(position.window) / 2,
+            },
+            is_window_reading: &|record| has_window_reading(environment, record),
             receipt_interval: environment.timing.get_timeout(0) / 2,
             outcome_time: self.shown_round.1,
             redelivery_interval: environment.timing.get_round_timeout() / 2,

@@ -43,6 +43,12 @@ pub(crate) struct Draft {
     pub acknowledged_input_id: Option<RecordVersion>,
     /// Whether the stored input is of this cycle, and unacknowledged.
     pub has_reading: bool,
+    /// Whether the device has no input, or its latest is from the previous cycle's window, so that one is likely in this window.
+    pub follows_windows: bool,
+    /// Whether the stored input was submitted after the window of this cycle.
+    pub is_after_window: bool,
+    /// Whether an outcome has shown this boot.
+    pub is_confirmed: bool,
     /// Whether a submission is being written.
     pub is_writing: bool,
     /// Whether a further record displaces the oldest one that the device could recognize in an outcome.
@@ -59,6 +65,7 @@ pub(crate) struct Collectors {
     pub stand_in_index: usize,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Context<'a> {
     pub now: Instant,
     pub position: CyclePosition,
@@ -81,6 +88,13 @@ pub(crate) struct Context<'a> {
     pub select_leader: &'a dyn Fn(&[NodeId]) -> Option<NodeId>,
     /// Returns since when a wait with this start is not explained by congestion.
     pub excuse_wait: &'a dyn Fn(Instant) -> Instant,
+}
+
+impl Context<'_> {
+    /// Returns whether a collecting site takes this device's records, and any of them answers its poll.
+    fn is_in_shard(&self) -> bool {
+        self.has_replicas && !self.collectors.shard.is_empty()
+    }
 }
 
 /// The fields of a record that follow from the submitter's state.
@@ -204,6 +218,10 @@ pub(crate) struct Submitter {
     poll: Option<Poll>,
     /// The round of the latest outcome.
     outcome_round: Round,
+    /// The latest cycle with an outcome after its window, and when the first of those has arrived.
+    first_outcome: Option<(u64, Instant)>,
+    /// Since when a reading from after the window has waited for the scheduled round.
+    hold_start: Option<Instant>,
     stall: StallDetector,
     /// When the burst of records is whole again.
     budget_end: Instant,
@@ -251,6 +269,10 @@ impl Submitter {
                 }
                 self.poll.take_if(|poll| poll.round <= round);
                 self.outcome_round = round;
+                let (cycle, is_in_window) = (context.position.cycle, context.position.is_in_window);
+                if !is_in_window && self.first_outcome.is_none_or(|(other, _)| other != cycle) {
+                    self.first_outcome = Some((cycle, context.now));
+                }
                 if is_admitted {
                     self.stall.record_admission(context.position.cycle);
                 }
@@ -263,11 +285,20 @@ impl Submitter {
         }
     }
 
+    /// Returns whether the poll comes from the shard's site, so that it only reminds this device of its record.
+    fn is_reminded(&self, context: &Context<'_>) -> bool {
+        context.has_replicas && self.poll.is_some_and(|poll| context.collectors.shard.contains(&poll.leader))
+    }
+
+    /// Returns whether the window may still bring this device's reading. In a shard, one that is idle or reports at
+    /// other times answers the reminder for good, since such devices would otherwise all answer at the window's end.
+    fn expects_reading(&self, context: &Context<'_>) -> bool {
+        !context.draft.has_reading && (context.draft.follows_windows || !context.is_in_shard())
+    }
+
     /// Returns the flags of a record that is signed now.
-    fn select_flags(
-        &self,
-        Context { now, position, draft, has_replicas, window_end_s, .. }: &Context<'_>,
-    ) -> RecordFlags {
+    fn select_flags(&self, context: &Context<'_>) -> RecordFlags {
+        let Context { now, position, draft, has_replicas, window_end_s, .. } = context;
         // An answer from before the window's end cannot bind the cycle, so the device answers again then.
         let earliest_s = if position.is_in_window { 0 } else { *window_end_s };
         let polled =
@@ -279,7 +310,7 @@ impl Submitter {
             Some(latest) => (false, latest.input_id != draft.acknowledged_input_id && self.budget_end > *now),
             None => (false, false),
         };
-        let expects_input = was_provisional || is_burst || polled.is_some() || !draft.has_reading;
+        let expects_input = was_provisional || is_burst || polled.is_some() || self.expects_reading(context);
         RecordFlags {
             is_provisional: (position.is_in_window && expects_input) || (draft.is_writing && was_provisional),
             polled,
@@ -316,11 +347,10 @@ impl Submitter {
         self.poll = Some(poll);
         let Context { position, draft, .. } = context;
         let awaits_reading = match position.is_in_window {
-            true => context.is_scheduled_round_next && !draft.has_reading,
+            true => context.is_scheduled_round_next && self.expects_reading(context),
             false => draft.is_writing && position.elapsed < position.window + context.timeout,
         };
-        let is_reminder = context.has_replicas && context.collectors.shard.contains(&poll.leader);
-        poll.status == PollStatus::Due && !(is_reminder && awaits_reading)
+        poll.status == PollStatus::Due && !(self.is_reminded(context) && awaits_reading)
     }
 
     /// Returns when a changed record may be signed. The last input of a window does not wait past its end.
@@ -333,8 +363,28 @@ impl Submitter {
         }
     }
 
+    /// Returns when a reading from after the window may be signed. In a shard, it waits for the outcome of the scheduled round,
+    /// which needs the airtime. The readings then leave in the order of their submissions, and not in one burst.
+    fn find_release_time(&mut self, context: &Context<'_>) -> Option<Instant> {
+        let Context { now, position, draft, .. } = *context;
+        let since_window = position.elapsed.saturating_sub(position.window);
+        let window_end = Instant(now.0.saturating_sub(since_window.as_micros() as u64));
+        let is_superseded = |latest: &LatestRecord| {
+            latest.cycle == position.cycle && !latest.flags.is_provisional && latest.input_id != draft.input_id
+        };
+        let outcome_time = self.first_outcome.filter(|(cycle, _)| *cycle == position.cycle).map(|(_, time)| time);
+        let end = outcome_time.unwrap_or(Instant::NEVER).min(window_end + context.round_timeout / 2);
+        let is_new = now < end && self.latest.as_ref().is_some_and(is_superseded);
+        let start = self.hold_start.take().or(is_new.then_some(now));
+        let start = start.filter(|_| draft.is_after_window && context.is_in_shard())?;
+        let time = end + (start - window_end) / 3;
+        self.hold_start = (time > now).then_some(start);
+        self.hold_start.map(|_| time)
+    }
+
     fn sign_record(&mut self, context: &Context<'_>, flags: RecordFlags) {
         let Context { now, position, draft, timeout, .. } = *context;
+        self.hold_start = None;
         let previous = self.latest.take().filter(|previous| previous.cycle == position.cycle);
         let (fallback, final_records) =
             previous.map_or((None, None), |previous| (previous.fallback, previous.final_records));
@@ -456,12 +506,18 @@ impl Submitter {
 
     /// Returns what to do in this pass, in order.
     pub fn advance_state(&mut self, context: &Context<'_>) -> Vec<Action> {
-        let (mut actions, flags, need) = (Vec::new(), self.select_flags(context), context.draft.need);
+        // No round can serve a client whose reading is held.
+        let release_time = self.find_release_time(context);
+        let need = release_time.map_or(context.draft.need, |_| context.draft.need.min(Need::Update));
+        let context = &Context { draft: Draft { need, ..context.draft }, ..*context };
+        let (mut actions, flags) = (Vec::new(), self.select_flags(context));
         let is_outdated = match &self.latest {
+            // A record of the previous input would be replaced as soon as the write ends, and could close a batch before.
+            Some(latest) if context.is_in_shard() && context.draft.is_writing && latest.input_id == context.draft.input_id => latest.flags != flags,
             Some(latest) => context.draft.is_changed || latest.flags != flags,
             None => need > Need::None,
         };
-        let (is_answer, budget_time) = (self.is_answer_due(context), self.find_budget_time(context));
+        let (is_answer, budget_time) = (self.is_answer_due(context), self.find_budget_time(context).max(release_time.unwrap_or_default()));
         // A new record would displace the original in the queues, or follow it into a further batch.
         let is_repeated = is_answer && !is_outdated && self.repeat_record(context, &mut actions);
         let is_answer = is_answer && !is_repeated;

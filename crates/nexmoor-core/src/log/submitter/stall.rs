@@ -3,10 +3,13 @@
 use super::{Context, Need};
 use crate::Instant;
 use crate::time::Duration;
+use crate::wire::RecordVersion;
 
 #[derive(Clone, Copy)]
 struct Wait {
     start: Instant,
+    /// The device's input at that time.
+    input_id: Option<RecordVersion>,
     /// From when the wait is overdue.
     overdue_time: Instant,
     /// When the turn of the first stand-in begins, and the length of each turn.
@@ -41,16 +44,18 @@ impl StallDetector {
         // No leader can admit a record without the council, so that time is no evidence against the leader.
         let previous = self.wait.take();
         (need > Need::None && context.can_reach_council).then_some(())?;
-        let start = previous.map_or(now, |wait| wait.start);
+        let (start, input_id) = previous.map_or((now, context.draft.input_id), |wait| (wait.start, wait.input_id));
+        // A collecting site holds a stream of readings although their clients wait.
+        let is_streaming = context.draft.is_confirmed && input_id != context.draft.input_id && context.is_in_shard();
         let first_turn_time = (context.excuse_wait)(start) + turn_length;
         let mut overdue_time =
-            first_turn_time + if need == Need::Round { Duration::ZERO } else { position.period };
+            first_turn_time + if need == Need::Round && !is_streaming { Duration::ZERO } else { position.period };
         // Budgets hold back the later rounds of a cycle, so the wait starts anew at the end of the window after an admitted record.
         if self.admitted_cycle.is_some_and(|cycle| cycle + 1 == position.cycle) {
             overdue_time =
                 overdue_time.max(now + (position.window + turn_length).saturating_sub(position.elapsed));
         }
-        self.wait = Some(Wait { start, overdue_time, turns: (first_turn_time, turn_length) });
+        self.wait = Some(Wait { start, input_id, overdue_time, turns: (first_turn_time, turn_length) });
         Some(
             self.find_turn(now)
                 .map_or(overdue_time, |turn| first_turn_time + turn_length * (turn as u32 + 1)),

@@ -48,10 +48,17 @@ impl Fixture {
             window_start: (time_s < 20).then_some(Instant(0)),
             has_replicas: true,
             polls_provisional: true,
-            quiet_time: Duration::from_secs(1),
+            times: BatchTimes {
+                quiet_time: Duration::from_secs(1),
+                max_stream_pause: Duration::from_secs(5),
+                window_end: TIMES.earliest_end,
+                round_end: Instant(35 * SECOND_US),
+                flush_time: Instant(160 * SECOND_US),
+            },
             receipt_interval: Duration::from_secs(2),
             outcome_time: Instant(if time_s < 90 { 0 } else { 90 * SECOND_US }),
             redelivery_interval: Duration::from_secs(30),
+            is_window_reading: &|record| record.input.as_ref().is_some_and(|input| input.reading.submitted_s < 20),
             is_reachable: &|node| Some(node) != self.unreachable,
         };
         step(&mut self.collector, &context)
@@ -168,6 +175,7 @@ fn a_repeated_record_joins_few_batches_and_goes_to_the_storing_site_only_after_a
     assert!(fixture.deliver_record(40, create_record(1, 1), true));
     assert_eq!(fixture.poll_batch(41), Some(([1].into(), None)));
     for (time_s, expected) in [(60, None), (80, Some(([1].into(), None)))] {
+        fixture.confirm_batches();
         assert!(fixture.deliver_record(time_s, create_record(1, 1), true));
         assert_eq!(fixture.poll_batch(time_s + 1), expected);
     }
@@ -242,7 +250,7 @@ fn a_poll_fetches_its_reference_only_if_the_earlier_batches_do_not_predict_it() 
         };
         let key = (Digest([serial; 20]), NODES[4]);
         fixture
-            .run_step(30, |collector, context| collector.handle_poll(context, key, &request, TIMES))
+            .run_step(15, |collector, context| collector.handle_poll(context, key, &request, TIMES))
             .is_some()
     });
     assert_eq!(lacking, [false, true]);
