@@ -37,6 +37,12 @@ impl Run {
         Self { simulation, device, observer, failed }
     }
 
+    /// Submits an input at the observer, and asks for a full poll. Any other round may reuse the first region's summary.
+    fn start_full_poll(&mut self) {
+        self.simulation.submit_input(self.observer, &[2.0]).unwrap();
+        self.simulation.update_agent(self.observer, |agent, now| agent.request_fresh_round(now));
+    }
+
     /// Replaces the list of suspended devices.
     fn suspend_nodes(&mut self, nodes: &[NodeId]) {
         let devices = &self.simulation.get_mesh().get_manifest().devices;
@@ -171,7 +177,7 @@ fn a_dead_site_is_replaced_although_all_other_devices_restart() {
 fn a_region_is_missing_until_one_of_its_sites_returns() {
     let mut run = Run::start(&[0, 1, 2], FaultKind::Crash, 120.0, Fault::NEVER_S);
     let end_s = run.simulation.get_time_s() + 120.0;
-    run.simulation.submit_input(run.observer, &[2.0]).unwrap();
+    run.start_full_poll();
     run.assert_missing(&run.list_region_nodes());
     run.simulation.run_until(end_s);
     run.assert_total(&[run.device], 101.0);
@@ -201,7 +207,7 @@ fn a_region_that_has_lost_its_table_is_suspended_and_resumed() {
         let (end_s, region, failed) =
             (run.simulation.get_time_s() + 220.0, run.list_region_nodes(), run.failed.clone());
         let dead = if is_dead { failed.clone() } else { Vec::new() };
-        run.simulation.submit_input(run.observer, &[2.0]).unwrap();
+        run.start_full_poll();
         run.assert_missing(&region);
         run.suspend_nodes(&region);
         run.assert_total(&[&region[..], &dead].concat(), 97.0 - region.len() as f64);
