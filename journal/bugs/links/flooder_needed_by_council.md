@@ -6,6 +6,8 @@ The [fault search](../../decisions/fault-search.md) found it (seed 1000965). Of 
 
 **Fix.** A member also counts the rounds as stalled once an endorsed proposal has been undecided for two round timeouts.
 
+That test failed on 4 of 12 radio streams. The readmission waited for a full budget, and the shut-out device's own repetitions took half of the refill, so it came 25 s after the flood's end. It now waits only until the budget holds one honest burst.
+
 **Test.** `a_former_flooder_is_readmitted_if_the_council_needs_its_vote`, which failed before.
 
 **Cost.** While a decision is that late, a flooder that pauses is readmitted more often.

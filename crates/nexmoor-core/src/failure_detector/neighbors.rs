@@ -42,12 +42,24 @@ struct ItemBudget {
 }
 
 impl ItemBudget {
-    /// Takes a token, unless a bucket of `capacity` tokens is empty.
-    fn take_token(&mut self, environment: &Environment, capacity: u32) -> bool {
+    /// Returns the time in which the bucket gains one token, and the factor of its capacity.
+    fn compute_rate(environment: &Environment) -> (Duration, u32) {
         let factor =
             environment.mesh.get_manifest().radio.bits_per_second.map_or(UNLIMITED_RADIO_FACTOR, |_| 1);
-        let (now, interval, capacity) =
-            (environment.now, environment.timing.get_timeout(0) / (2 * factor), capacity * factor);
+        (environment.timing.get_timeout(0) / (2 * factor), factor)
+    }
+
+    /// Returns when the receiver's bucket holds the burst of an honest device again.
+    fn find_burst_time(&self, environment: &Environment) -> Instant {
+        let (interval, factor) = Self::compute_rate(environment);
+        environment.now
+            + (self.refill_end - environment.now).saturating_sub(interval * factor * BURST_ITEM_COUNT)
+    }
+
+    /// Takes a token, unless a bucket of `capacity` tokens is empty.
+    fn take_token(&mut self, environment: &Environment, capacity: u32) -> bool {
+        let (interval, factor) = Self::compute_rate(environment);
+        let (now, capacity) = (environment.now, capacity * factor);
         let refill_end = self.refill_end.max(now) + interval;
         let is_available = refill_end <= now + interval * capacity;
         if is_available {
@@ -309,13 +321,17 @@ impl Neighbors {
         }
     }
 
-    /// Readmits each neighbor whose flood has stopped long enough for its budget to refill, since a stalled round may need it.
+    /// Readmits each neighbor whose flood has stopped long enough for its budget to hold a burst, since a stalled round may need
+    /// it. The items of a repaired device that is shut out keep that budget from filling up.
     pub fn readmit_flooders(&mut self, environment: &mut Environment) {
         for neighbor in &mut self.0 {
             if neighbor
                 .flood_end
                 .take_if(|_| {
-                    environment.poll_deadline(Timer::FloodPenalty, neighbor.inbound_budget.refill_end)
+                    environment.poll_deadline(
+                        Timer::FloodPenalty,
+                        neighbor.inbound_budget.find_burst_time(environment),
+                    )
                 })
                 .is_some()
             {

@@ -199,7 +199,9 @@ impl Collector {
         actions: &mut Actions,
     ) -> bool {
         // A collecting site polls its devices before this member would.
-        let is_polled = self.get_full_poll().is_some_and(|poll| poll.start <= context.environment.now || matches!(record, VerifiedRecord::Attested(..)));
+        let is_polled = self.get_full_poll().is_some_and(|poll| {
+            poll.start <= context.environment.now || matches!(record, VerifiedRecord::Attested(..))
+        });
         let admission = self.intake.insert_record(context, record, delivery, is_polled, actions);
         if admission.is_new {
             self.charge_record(context, record, context.environment.now);

@@ -387,7 +387,7 @@ impl ShardCollector {
     pub fn take_records(&mut self, has_site_changed: bool) -> Vec<(Arc<Signed<Record>>, bool)> {
         self.aggregator.handle_event(Event::Abandoned);
         self.pending.clear_records();
- self.unsent_since = None;
+        self.unsent_since = None;
         let mut records = BTreeMap::new();
         for Unconfirmed { draft, .. } in self.unconfirmed.extract_if(.., |_| has_site_changed) {
             let signed = draft.chunks.iter().flat_map(|(_, chunk)| chunk.get_signed_records());
@@ -420,14 +420,22 @@ impl ShardCollector {
     /// Returns when the pending records need a batch of their own. Readings of the window wait for the early batch or for the
     /// end of the poll, unless that end is overdue.
     fn find_trigger_time(&self, context: &Context<'_>) -> Option<Instant> {
-        let first = self.pending.find_first_arrival(None).filter(|_| self.unconfirmed.len() < MAX_UNCONFIRMED_COUNT)?;
+        let first = self
+            .pending
+            .find_first_arrival(None)
+            .filter(|_| self.unconfirmed.len() < MAX_UNCONFIRMED_COUNT)?;
         let prompt_time = self.pending.find_prompt_time(&context.times);
         if let Some(Poll { times, .. }) = self.get_open_poll() {
-            let scheduled = [times.early_time, times.get_halfway_time()].into_iter().filter(|time| first < *time);
-            return scheduled.chain(prompt_time.filter(|time| *time + context.times.quiet_time < times.earliest_end)).min();
+            let scheduled =
+                [times.early_time, times.get_halfway_time()].into_iter().filter(|time| first < *time);
+            return scheduled
+                .chain(prompt_time.filter(|time| *time + context.times.quiet_time < times.earliest_end))
+                .min();
         }
         // The storing site waits only briefly for a further reading from the window's last moment.
-        let is_further = |time: &Instant| self.poll.as_ref().is_some_and(|poll| poll.times.has_window() && *time < poll.times.overdue_time);
+        let is_further = |time: &Instant| {
+            self.poll.as_ref().is_some_and(|poll| poll.times.has_window() && *time < poll.times.overdue_time)
+        };
         match self.pending.find_first_arrival(Some(Urgency::Urgent)).filter(is_further) {
             None if context.window_start.is_some_and(|start| first >= start) => prompt_time,
             time => time.or_else(|| self.pending.find_close_time(&context.times)),
@@ -444,7 +452,10 @@ impl ShardCollector {
     fn inform_signers(&mut self, context: &Context<'_>, actions: &mut Vec<Action>) {
         let start = self.get_open_poll().map_or(Instant::NEVER, |poll| poll.times.silence_start);
         // Most records of a stream are replaced before a batch takes them.
-        if context.window_start.is_none() && self.get_open_poll().is_none() && self.pending.is_streaming(&context.times) {
+        if context.window_start.is_none()
+            && self.get_open_poll().is_none()
+            && self.pending.is_streaming(&context.times)
+        {
             return;
         }
         if context.now < start {

@@ -13,8 +13,8 @@ use self::pending::BatchTimes;
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
 use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, polls_provisional};
-use super::region::has_window_reading;
 use super::references::{Reference, count_input_fields};
+use super::region::has_window_reading;
 use crate::crypto::Digest;
 use crate::manifest::Committee;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
@@ -110,7 +110,11 @@ impl ShardMember {
             times: BatchTimes {
                 quiet_time: self.transit_time / 4,
                 // The poll must ask the devices whose records are dropped.
-                max_stream_pause: if policy.input_replicas > 0 && polls_provisional(mesh) { policy.deadline / 4 } else { Duration::ZERO },
+                max_stream_pause: if policy.input_replicas > 0 && polls_provisional(mesh) {
+                    policy.deadline / 4
+                } else {
+                    Duration::ZERO
+                },
                 window_end,
                 round_end: window_end + policy.deadline / 2,
                 flush_time: window_end + position.period.saturating_sub(position.window) / 2,

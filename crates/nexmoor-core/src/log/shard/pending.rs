@@ -102,10 +102,13 @@ impl PendingRecords {
 
     /// Returns when the records that do not wait for the end of a stream close a batch.
     pub fn find_prompt_time(&self, times: &BatchTimes) -> Option<Instant> {
-        let client_time = self.find_quiet_time(Urgency::Client, times).filter(|_| self.clients.find_end(times).is_none());
+        let client_time =
+            self.find_quiet_time(Urgency::Client, times).filter(|_| self.clients.find_end(times).is_none());
         // The storing leader holds back a client's batch during the scheduled round anyway.
-        let is_held = |time| self.all.find_end(times).is_some() && (times.window_end..times.round_end).contains(time);
-        let client_time = client_time.as_ref().map(|time| if is_held(time) { times.round_end } else { *time });
+        let is_held =
+            |time| self.all.find_end(times).is_some() && (times.window_end..times.round_end).contains(time);
+        let client_time =
+            client_time.as_ref().map(|time| if is_held(time) { times.round_end } else { *time });
         client_time.into_iter().chain(self.find_quiet_time(Urgency::Urgent, times)).min()
     }
 
@@ -121,7 +124,10 @@ impl PendingRecords {
             let urgencies = [Urgency::Reading, Urgency::Client, Urgency::Urgent].into_iter();
             return urgencies.rev().find_map(|urgency| self.find_quiet_time(urgency, times));
         };
-        let flush_time = self.find_first_arrival(Some(Urgency::Client)).filter(|first| *first < times.flush_time).map(|_| times.flush_time);
+        let flush_time = self
+            .find_first_arrival(Some(Urgency::Client))
+            .filter(|first| *first < times.flush_time)
+            .map(|_| times.flush_time);
         [Some(stream_end), flush_time, self.find_prompt_time(times)].into_iter().flatten().min()
     }
 }
@@ -142,7 +148,9 @@ mod tests {
     /// Returns the records of `urgency` that arrive every `gap_ms`, from `start_s` until just before `end_s`.
     fn create_stream(urgency: Urgency, [start_s, end_s]: [u64; 2], gap_ms: usize) -> PendingRecords {
         let mut pending = PendingRecords::default();
-        (start_s * 1000..end_s * 1000).step_by(gap_ms).for_each(|time_ms| pending.add_record(Instant(time_ms * 1000), urgency, &TIMES));
+        (start_s * 1000..end_s * 1000)
+            .step_by(gap_ms)
+            .for_each(|time_ms| pending.add_record(Instant(time_ms * 1000), urgency, &TIMES));
         pending
     }
 
@@ -152,18 +160,24 @@ mod tests {
 
     #[test]
     fn a_stream_waits_for_ten_of_its_gaps_and_other_readings_for_the_quiet_time() {
-        let cases = [([50, 51], 1000), ([50, 52], 50), ([50, 200], 400), ([50, 200], 1000), ([50, 200], 2000)];
-        let times_ms = cases.map(|(span_s, gap_ms)| find_close_time_ms(&create_stream(Urgency::Reading, span_s, gap_ms)));
+        let cases =
+            [([50, 51], 1000), ([50, 52], 50), ([50, 200], 400), ([50, 200], 1000), ([50, 200], 2000)];
+        let times_ms = cases
+            .map(|(span_s, gap_ms)| find_close_time_ms(&create_stream(Urgency::Reading, span_s, gap_ms)));
         assert_eq!(times_ms, [51_000, 52_950, 203_600, 204_000, 54_000].map(Some));
     }
 
     #[test]
     fn one_waiting_client_or_a_boot_interrupts_a_stream() {
-        for (urgency, time_s, expected_ms) in [(Urgency::Client, 100, 101_000), (Urgency::Urgent, 30, 31_000)] {
+        for (urgency, time_s, expected_ms) in [(Urgency::Client, 100, 101_000), (Urgency::Urgent, 30, 31_000)]
+        {
             let mut pending = create_stream(Urgency::Reading, [21, time_s], 400);
             assert!(pending.is_streaming(&TIMES));
             pending.add_record(Instant(0) + SECOND * time_s as u32, urgency, &TIMES);
-            assert_eq!((pending.is_streaming(&TIMES), find_close_time_ms(&pending)), (false, Some(expected_ms)));
+            assert_eq!(
+                (pending.is_streaming(&TIMES), find_close_time_ms(&pending)),
+                (false, Some(expected_ms))
+            );
         }
     }
 

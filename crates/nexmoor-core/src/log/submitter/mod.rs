@@ -370,9 +370,12 @@ impl Submitter {
         let since_window = position.elapsed.saturating_sub(position.window);
         let window_end = Instant(now.0.saturating_sub(since_window.as_micros() as u64));
         let is_superseded = |latest: &LatestRecord| {
-            latest.cycle == position.cycle && !latest.flags.is_provisional && latest.input_id != draft.input_id
+            latest.cycle == position.cycle
+                && !latest.flags.is_provisional
+                && latest.input_id != draft.input_id
         };
-        let outcome_time = self.first_outcome.filter(|(cycle, _)| *cycle == position.cycle).map(|(_, time)| time);
+        let outcome_time =
+            self.first_outcome.filter(|(cycle, _)| *cycle == position.cycle).map(|(_, time)| time);
         let end = outcome_time.unwrap_or(Instant::NEVER).min(window_end + context.round_timeout / 2);
         let is_new = now < end && self.latest.as_ref().is_some_and(is_superseded);
         let start = self.hold_start.take().or(is_new.then_some(now));
@@ -513,11 +516,20 @@ impl Submitter {
         let (mut actions, flags) = (Vec::new(), self.select_flags(context));
         let is_outdated = match &self.latest {
             // A record of the previous input would be replaced as soon as the write ends, and could close a batch before.
-            Some(latest) if context.is_in_shard() && context.draft.is_writing && latest.input_id == context.draft.input_id => latest.flags != flags,
+            Some(latest)
+                if context.is_in_shard()
+                    && context.draft.is_writing
+                    && latest.input_id == context.draft.input_id =>
+            {
+                latest.flags != flags
+            }
             Some(latest) => context.draft.is_changed || latest.flags != flags,
             None => need > Need::None,
         };
-        let (is_answer, budget_time) = (self.is_answer_due(context), self.find_budget_time(context).max(release_time.unwrap_or_default()));
+        let (is_answer, budget_time) = (
+            self.is_answer_due(context),
+            self.find_budget_time(context).max(release_time.unwrap_or_default()),
+        );
         // A new record would displace the original in the queues, or follow it into a further batch.
         let is_repeated = is_answer && !is_outdated && self.repeat_record(context, &mut actions);
         let is_answer = is_answer && !is_repeated;

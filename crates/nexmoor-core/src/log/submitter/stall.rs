@@ -44,12 +44,14 @@ impl StallDetector {
         // No leader can admit a record without the council, so that time is no evidence against the leader.
         let previous = self.wait.take();
         (need > Need::None && context.can_reach_council).then_some(())?;
-        let (start, input_id) = previous.map_or((now, context.draft.input_id), |wait| (wait.start, wait.input_id));
+        let (start, input_id) =
+            previous.map_or((now, context.draft.input_id), |wait| (wait.start, wait.input_id));
         // A collecting site holds a stream of readings although their clients wait.
-        let is_streaming = context.draft.is_confirmed && input_id != context.draft.input_id && context.is_in_shard();
+        let is_streaming =
+            context.draft.is_confirmed && input_id != context.draft.input_id && context.is_in_shard();
         let first_turn_time = (context.excuse_wait)(start) + turn_length;
-        let mut overdue_time =
-            first_turn_time + if need == Need::Round && !is_streaming { Duration::ZERO } else { position.period };
+        let mut overdue_time = first_turn_time
+            + if need == Need::Round && !is_streaming { Duration::ZERO } else { position.period };
         // Budgets hold back the later rounds of a cycle, so the wait starts anew at the end of the window after an admitted record.
         if self.admitted_cycle.is_some_and(|cycle| cycle + 1 == position.cycle) {
             overdue_time =

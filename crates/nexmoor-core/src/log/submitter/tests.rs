@@ -239,7 +239,18 @@ fn a_reading_from_after_the_window_waits_for_the_outcome_of_the_scheduled_round(
     device.store_input(3.0);
     device.draft.is_after_window = true;
     assert_eq!(device.store_input(23.0), []);
-    assert_eq!(device.run_pass(24.0, Some(Event::Outcome { round: Round(5), is_admitted: true, has_unshown_record: false, is_forged: false })), []);
+    assert_eq!(
+        device.run_pass(
+            24.0,
+            Some(Event::Outcome {
+                round: Round(5),
+                is_admitted: true,
+                has_unshown_record: false,
+                is_forged: false
+            })
+        ),
+        []
+    );
     assert_eq!(device.run_pass(25.0, None), [FINAL, publish_to_all()]);
     assert_eq!(device.store_input(26.0), [FINAL, publish_to_all()]);
 }
@@ -248,5 +259,8 @@ fn a_reading_from_after_the_window_waits_for_the_outcome_of_the_scheduled_round(
 fn a_device_that_does_not_follow_the_windows_answers_the_reminder_for_good() {
     let mut device = Device::new();
     device.draft.follows_windows = false;
-    assert_eq!([device.receive_poll(12.0, LEADER), device.run_pass(20.0, None)], [vec![FINAL, send_once(LEADER)], vec![]]);
+    assert_eq!(
+        [device.receive_poll(12.0, LEADER), device.run_pass(20.0, None)],
+        [vec![FINAL, send_once(LEADER)], vec![]]
+    );
 }

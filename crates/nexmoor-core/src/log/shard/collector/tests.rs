@@ -58,7 +58,9 @@ impl Fixture {
             receipt_interval: Duration::from_secs(2),
             outcome_time: Instant(if time_s < 90 { 0 } else { 90 * SECOND_US }),
             redelivery_interval: Duration::from_secs(30),
-            is_window_reading: &|record| record.input.as_ref().is_some_and(|input| input.reading.submitted_s < 20),
+            is_window_reading: &|record| {
+                record.input.as_ref().is_some_and(|input| input.reading.submitted_s < 20)
+            },
             is_reachable: &|node| Some(node) != self.unreachable,
         };
         step(&mut self.collector, &context)
