@@ -117,6 +117,8 @@ pub(crate) fn speculate_region(
         };
         let (reduction, expansion) =
             stage.reduce_region(&context, get_guess(index)?, region, members, upstream)?;
+        // A replay has no guess for a dropped reduction, so no later stage may read its expansion.
+        reduction.is_valid().then_some(())?;
         expansions.extend(expansion.map(|expansion| (index, expansion)));
         Some(reduction)
     });

@@ -37,9 +37,9 @@ pub(crate) struct Rpc {
     round_trips: RoundTrips,
 }
 
-fn count_vote(environment: &Environment, call: &mut Call, vote: &Vote, is_local: bool) {
+fn count_vote(environment: &Environment, call: &mut Call, vote: &Vote) {
     call.update_collector(|collector| {
-        collector.add_vote(&environment.mesh, &*environment.verifier, vote, is_local)
+        collector.add_vote(&environment.mesh, &*environment.verifier, vote)
     });
 }
 
@@ -68,13 +68,12 @@ impl Rpc {
 
     /// Counts `vote`, which has come from `source`, or keeps it until its statement is published.
     pub fn handle_vote(&mut self, environment: &Environment, vote: &Vote, source: NodeId) {
-        let is_local = source == environment.node;
         let mut calls =
             self.calls.values_mut().filter(|call| vote.is_for_statement(call.get_id())).peekable();
-        if calls.peek().is_none() && !is_local {
+        if calls.peek().is_none() && source != environment.node {
             self.early_votes.insert_vote(source, vote);
         }
-        calls.for_each(|call| count_vote(environment, call, vote, is_local));
+        calls.for_each(|call| count_vote(environment, call, vote));
     }
 
     /// Returns the certificate of `topic`. A call that has not been sent yet first counts the early votes.
@@ -83,7 +82,7 @@ impl Rpc {
         if call.timer.get_send_time().is_none() {
             self.early_votes
                 .list_votes(call.get_id())
-                .for_each(|vote| count_vote(environment, call, vote, false));
+                .for_each(|vote| count_vote(environment, call, vote));
         }
         call.get_certificate()
     }

@@ -72,18 +72,18 @@ impl VoteCollector {
         self.candidate.list_signers()
     }
 
-    /// Adds `vote`, unless it is for another statement, has no signer or has one outside the threshold's members. `is_local`
-    /// says that this device has signed it.
-    pub fn add_vote(&mut self, mesh: &Mesh, verifier: &dyn Verifier, vote: &Vote, is_local: bool) {
+    /// Adds `vote`, unless it is for another statement, has no signer or has one outside the threshold's members. This
+    /// device's own vote is verified too, since its prefix may also be that of another statement.
+    pub fn add_vote(&mut self, mesh: &Mesh, verifier: &dyn Verifier, vote: &Vote) {
         let (signatures, signers) = (&vote.signatures, vote.signatures.list_signers());
-        let is_deferred = !is_local && signatures.aggregate.is_some();
+        let is_deferred = signatures.aggregate.is_some();
         if self.certificate.is_some()
             || !vote.is_for_statement(self.statement)
             || signers.is_empty()
             || !signers.iter().all(|signer| self.threshold.members.contains(signer))
             || self.verified.list_signers().iter().any(|signer| signers.contains(signer))
             || self.pending.contains(signatures)
-            || !(is_local || is_deferred || signatures.verify(mesh, verifier, self.statement))
+            || !(is_deferred || signatures.verify(mesh, verifier, self.statement))
         {
             return;
         }

@@ -136,7 +136,7 @@ impl Committee {
     /// Returns the collector's signers after `votes`.
     fn add_votes(&mut self, votes: &[Vote]) -> Vec<u32> {
         let mut collector = self.collector.clone();
-        votes.iter().for_each(|vote| collector.add_vote(&self.mesh, self, vote, false));
+        votes.iter().for_each(|vote| collector.add_vote(&self.mesh, self, vote));
         self.collector = collector;
         self.collector.list_signers().iter().map(|signer| signer.0).collect()
     }

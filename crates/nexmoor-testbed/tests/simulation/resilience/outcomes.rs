@@ -1,16 +1,18 @@
 //! Outcomes that travel ahead of their decision, through the collecting leaders of the shards.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use nexmoor_core::NodeId;
+use nexmoor_core::agent::OutboundFilter;
+use nexmoor_core::{Instant, NodeId, Round};
 use nexmoor_core::wire::{AbridgedContent, Envelope, Item, Message, StageState};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::shards::{create_shards, select_shard};
 use super::{PERIOD_S, WINDOW_S, has_binding_answers, start_settled_mesh};
-use crate::schedules::{SETTLE_S, clear_edits, edit_items, edit_messages, get_total, inject_fault};
+use crate::schedules::{SETTLE_S, clear_edits, edit_items, edit_messages, get_total, inject_fault, observe_messages};
 
 const TOTAL: Option<f64> = Some(192.0);
 
@@ -96,4 +98,41 @@ fn the_next_collecting_member_relays_the_outcome_if_the_leader_dies_before_the_s
     inject_fault(&mut simulation, FaultKind::Crash, &[leader], PERIOD_S);
     crate::schedules::drop_items_if_sent(&mut simulation, |item| matches!(item, Item::FetchOutcome { .. }));
     assert_binding_total(&mut simulation, SETTLE_S, Some(leader));
+}
+
+/// Sends each piece for a collecting site 200 times more, each time for another round.
+struct PieceFlood;
+
+impl OutboundFilter for PieceFlood {
+    fn filter_message(&mut self, _now: Instant, _neighbor: NodeId, message: Message) -> Vec<Message> {
+        let forge_copy = |round: u64| {
+            let Message::Routed(mut envelope) = message.clone() else { return None };
+            let Item::OutcomePiece(piece) = &mut envelope.item else { return None };
+            piece.signatures.as_mut().filter(|_| piece.relayed_zone.is_some())?.0.round = Round(1000 + round);
+            Some(Message::Routed(envelope))
+        };
+        core::iter::once(message.clone()).chain((0..200).filter_map(forge_copy)).collect()
+    }
+}
+
+#[test]
+fn a_collecting_leader_passes_on_only_a_burst_of_forged_pieces() {
+    let mut simulation = start_mesh();
+    let (mesh, leader) = (simulation.get_mesh().clone(), select_shard(&simulation).1[0]);
+    let sites = mesh.get_first_configuration().get_sites(&mesh, mesh.get_node_region(leader)).list_members();
+    let flooder = sites[0];
+    simulation.update_agent(flooder, |agent, _| agent.set_outbound_filter(Box::new(PieceFlood)));
+    let forged_rounds = Arc::new(Mutex::new(BTreeSet::new()));
+    let shared = forged_rounds.clone();
+    observe_messages(&mut simulation, [leader], move |message| {
+        if let Message::Routed(Envelope { item: Item::OutcomePiece(piece), trail, .. }) = message
+            && let Some((progress, _)) = piece.signatures.as_ref().filter(|_| trail.is_empty())
+        {
+            shared.lock().unwrap().extend(Some(progress.round).filter(|round| *round >= Round(1000)));
+        }
+    });
+    assert_binding_total(&mut simulation, SETTLE_S, None);
+    simulation.run_for(10.0);
+    let forged_count = forged_rounds.lock().unwrap().len();
+    assert!((1..=80).contains(&forged_count), "{forged_count} forged pieces were passed on");
 }
