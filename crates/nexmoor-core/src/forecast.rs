@@ -132,11 +132,14 @@ fn forecast_region<'a>(
                 table.get_entry(mesh, node).input.as_ref().and_then(|input| input.values.as_deref());
             (node, decided, find_current_values(environment, find_record(node)))
         });
-        let is_open = !is_collected(runtime, *shard, &find_record);
-        compute_forecast(
-            environment,
-            inputs.filter(|(_, decided, current)| is_open || decided.or(*current).is_some()),
-        )
+        let inputs = Vec::from_iter(inputs);
+        // After a round with inputs, a shard that has never sent one is more likely cut off than late.
+        let is_open = !is_collected(runtime, *shard, &find_record)
+            && (needs_forecast(runtime) || inputs.iter().any(|(_, _, current)| current.is_some()));
+        let is_expected = |(node, decided, current): &(NodeId, Option<&[f64]>, Option<&[f64]>)| {
+            decided.or(*current).is_some() || (is_open && runtime.transport.is_reachable(environment, *node))
+        };
+        compute_forecast(environment, inputs.into_iter().filter(is_expected))
     };
     let forecasts = Vec::from_iter(mesh.get_region_shards(region).iter().map(forecast_shard));
     Some(merge_forecasts(environment, &Vec::from_iter(&forecasts)))
