@@ -144,9 +144,11 @@ impl Turns {
                 let serial = since.0.wrapping_add(probe_count.into());
                 let is_overdue =
                     probe_count > 0 && core::mem::replace(&mut self.reminder_serial, serial) != serial;
-                // A probe that followed each step at once would collide with the votes of the next one.
+                // A probe that followed each step at once would collide with the votes of the next one, while a mesh with
+                // shards sends its outcomes too.
                 let is_watching = rank == 1
                     && (self.step_times == [None; 4]
+                        || !environment.mesh.has_collecting_sites()
                         || environment.poll_deadline(Timer::CouncilVote, since + timing.get_timeout(0)));
                 actions.extend(
                     (is_watching || probe_count > 0).then_some(Action::ProbeEarlierProposers(serial)),
