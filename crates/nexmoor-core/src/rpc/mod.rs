@@ -38,9 +38,7 @@ pub(crate) struct Rpc {
 }
 
 fn count_vote(environment: &Environment, call: &mut Call, vote: &Vote) {
-    call.update_collector(|collector| {
-        collector.add_vote(&environment.mesh, &*environment.verifier, vote)
-    });
+    call.update_collector(|collector| collector.add_vote(&environment.mesh, &*environment.verifier, vote));
 }
 
 impl Rpc {
@@ -80,9 +78,7 @@ impl Rpc {
     pub fn poll_signatures(&mut self, environment: &Environment, topic: Topic) -> Option<&Signatures> {
         let call = self.calls.get_mut(&topic)?;
         if call.timer.get_send_time().is_none() {
-            self.early_votes
-                .list_votes(call.get_id())
-                .for_each(|vote| count_vote(environment, call, vote));
+            self.early_votes.list_votes(call.get_id()).for_each(|vote| count_vote(environment, call, vote));
         }
         call.get_certificate()
     }

@@ -18,7 +18,12 @@ pub(super) struct BurstBudget<const BURST_COUNT: u32> {
 impl<const BURST_COUNT: u32> BurstBudget<BURST_COUNT> {
     /// Returns whether an item of `sender` is handled. A change of `next_round` refills every budget, so the rate of the
     /// rounds is not limited.
-    pub fn admit_item(&mut self, environment: &Environment, sender: NodeId, next_round: Option<Round>) -> bool {
+    pub fn admit_item(
+        &mut self,
+        environment: &Environment,
+        sender: NodeId,
+        next_round: Option<Round>,
+    ) -> bool {
         if core::mem::replace(&mut self.next_round, next_round) != next_round {
             self.refill_ends.clear();
         }

@@ -1,18 +1,20 @@
 //! Outcomes that travel ahead of their decision, through the collecting leaders of the shards.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use nexmoor_core::agent::OutboundFilter;
-use nexmoor_core::{Instant, NodeId, Round};
 use nexmoor_core::wire::{AbridgedContent, Envelope, Item, Message, StageState};
+use nexmoor_core::{Instant, NodeId, Round};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::shards::{create_shards, select_shard};
 use super::{PERIOD_S, WINDOW_S, has_binding_answers, start_settled_mesh};
-use crate::schedules::{SETTLE_S, clear_edits, edit_items, edit_messages, get_total, inject_fault, observe_messages};
+use crate::schedules::{
+    SETTLE_S, clear_edits, edit_items, edit_messages, get_total, inject_fault, observe_messages,
+};
 
 const TOTAL: Option<f64> = Some(192.0);
 
