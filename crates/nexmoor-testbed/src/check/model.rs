@@ -39,7 +39,8 @@ pub fn build_solver(workflow: &Workflow) -> Result<CentralSolver, CheckError> {
     let is_irrigation = workflow.inputs.iter().map(|field| field.name.as_str()).eq(INPUT_NAMES)
         && workflow.stages.iter().map(|stage| stage.name.as_str()).eq(STAGE_NAMES)
         && workflow.parameters.iter().map(|field| field.name.as_str()).eq(["quota_m3"])
-        && !workflow.has_state()
+        && get_setting(2, "storage").is_none()
+        && get_setting(1, "curtail.by").is_none()
         && get_setting(0, "group_by").is_none()
         && get_setting(1, "ramp_width") == Some(&Setting::Number(RAMP_WIDTH))
         && get_setting(2, "upstream_scale") == Some(&Setting::Number(-1.0));
