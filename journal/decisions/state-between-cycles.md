@@ -23,22 +23,23 @@ The state had to count each binding round exactly once, outlast suspensions, adv
 
 ## Measurements
 
-`nexmoor simulate` on the `valley` scenario with Wi-SUN radios, seed 1. Each cell has the three cycles' last settled device, and the busiest device's traffic in the third.
+[Performance](../../docs/performance.md#state-between-cycles) has the current figures.
 
-| workflow | 1,000 devices | 4,000 devices |
+The size of the saving batch decides whether a large mesh keeps up. With a transient aquifer, curtailment and allotments at 4,000 devices on Wi-SUN:
+
+| encoding | largest saving batch | last settled device in three cycles |
 | --- | --- | --- |
-| built-in | 24.1, 19.5, 19.9 s; 117 kB | 28.7, 23.4, 22.3 s; 126 kB |
-| transient aquifer | 21.2, 18.2, 19.0 s; 133 kB | 30.3, 25.9, 25.3 s; 251 kB |
-| transient aquifer with curtailment | 21.7, 21.4, 25.4 s; 170 kB | |
-| an allotment for each farm | second and third: 18.1, 21.9 s; 176 kB | |
-| the mean of each farm as reference | 29.4, 23.9, 28.4 s; 133 kB | |
+| a usage for each device, and a first state without a reference | 21 kB | 44, 280, 280 s |
+| a usage for each group and region, and a first state relative to the previous device | 3.9 kB | 39, 47, 86 s |
 
-The first save carries two whole states with their keys. In that cycle the busiest device sent 599 kB instead of 176 kB at 1,000 devices, and 727 kB instead of 297 kB at 4,000.
+At 21 kB a batch took over 20 s on one route. Its round timed out, each retry sent it again, and the late binding round pushed the next save into the next window.
 
-
+Not tried: leaving the state out of the batch, since most site members can compute it; sending a device only its own balances; forecasting the curtailment.
 
 ## Wrong guesses
 
 - The simulator wraps each algorithm, and the wrapper did not forward `get_state`. A stage then silently had only its last answer as state.
 - The ledger recomputed whole summaries without stages, only to compare memberships. With state, that panicked in the first cycle, and the first trial did not notice that the recorder had exited.
 - `simulate` judged a transient aquifer against its steady solver. It now skips that check for workflows with state.
+- `auto` chose Jacobi for a small transient aquifer. A blackout abandoned an iteration after some devices had its result, so the next cycle's curtailment read older heads and left the central solver by 4%. `auto` now solves directly if a stage reads the previous heads.
+- The first measurements had 30 or 1,000 devices and one feature at a time, and hid the size of the batch.

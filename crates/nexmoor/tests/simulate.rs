@@ -97,7 +97,9 @@ fn writes_a_reproducible_history_that_passes_the_check() {
 #[test]
 fn the_steady_solver_judges_no_workflow_with_state_or_groups() {
     let directory = tempfile::tempdir().unwrap();
-    assert!(run_nexmoor(directory.path(), "generate valley --nodes 12 --cycles 2 --out valley").status.success());
+    assert!(
+        run_nexmoor(directory.path(), "generate valley --nodes 12 --cycles 2 --out valley").status.success()
+    );
     for settings in ["groundwater.storage=250 --set groundwater.initial=50", "mean_moisture.group_by=farm"] {
         let output = run_nexmoor(directory.path(), &format!("simulate valley --json --set {settings}"));
         assert!(output.status.success(), "{settings}: {output:?}");
