@@ -196,6 +196,8 @@ impl LinkState {
         for index in (0..u16::BITS as usize).filter(|index| (subscribers & !skipped) >> index & 1 == 1) {
             environment.outbox.push_back((index, Message::LinkReport(signed.clone(), Vec::new())));
         }
+        // After an outage every device holds most reports, and would get each later version of them for ever.
+        let subscribers = if signed.content.failed == 0 { 0 } else { subscribers };
         let expiry = environment.now + environment.mesh.get_policy().period * REPORT_LIFETIME_PERIODS;
         self.reports.insert(
             signed.content.node,

@@ -133,7 +133,7 @@ pub(crate) enum Event {
     Receipt,
     /// A member has begun to lead, and lacks the records that were confirmed before.
     Takeover,
-    /// A storing member says that the latest round lists this device as absent.
+    /// A storing member says that the latest round lacks this device.
     Missed,
     /// The outcome of `round` has arrived. It has newly shown a record of this boot if `is_admitted`, and one that this
     /// boot has not signed if `is_forged`.
@@ -222,6 +222,8 @@ pub(crate) struct Submitter {
     first_outcome: Option<(u64, Instant)>,
     /// Since when a reading from after the window has waited for the scheduled round.
     hold_start: Option<Instant>,
+    /// Whether a record is due after [`Event::Missed`], although nothing has changed.
+    is_missed: bool,
     stall: StallDetector,
     /// When the burst of records is whole again.
     budget_end: Instant,
@@ -231,6 +233,7 @@ impl Submitter {
     /// Returns whether [`Self::advance_state`] does nothing while there is no [`Need`].
     pub fn is_dormant(&self) -> bool {
         self.state == State::Idle
+            && !self.is_missed
             && !self.stall.is_waiting()
             && self.poll.is_none_or(|poll| poll.status == PollStatus::Answered)
     }
@@ -256,7 +259,10 @@ impl Submitter {
                     latest.fallback = target;
                 }
             }
-            Event::Missed => self.latest.iter_mut().for_each(|latest| latest.needs_reply = true),
+            Event::Missed => match &mut self.latest {
+                Some(latest) => latest.needs_reply = true,
+                None => self.is_missed = true,
+            },
             Event::Takeover => {
                 if let State::AwaitingDecision { receipt_expiry: Some(expiry) } = &mut self.state {
                     *expiry = (*expiry).min(context.now + context.timeout / 2);
@@ -388,6 +394,7 @@ impl Submitter {
     fn sign_record(&mut self, context: &Context<'_>, flags: RecordFlags) {
         let Context { now, position, draft, timeout, .. } = *context;
         self.hold_start = None;
+        self.is_missed = false;
         let previous = self.latest.take().filter(|previous| previous.cycle == position.cycle);
         let (fallback, final_records) =
             previous.map_or((None, None), |previous| (previous.fallback, previous.final_records));
@@ -524,7 +531,7 @@ impl Submitter {
                 latest.flags != flags
             }
             Some(latest) => context.draft.is_changed || latest.flags != flags,
-            None => need > Need::None,
+            None => need > Need::None || self.is_missed,
         };
         let (is_answer, budget_time) = (
             self.is_answer_due(context),
