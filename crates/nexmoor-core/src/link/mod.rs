@@ -20,6 +20,7 @@ mod liveness;
 mod outbox;
 mod pacer;
 mod peer;
+mod retries;
 mod scheduler;
 mod session;
 #[cfg(test)]

@@ -259,10 +259,10 @@ impl Submitter {
                     latest.fallback = target;
                 }
             }
-            Event::Missed => match &mut self.latest {
-                Some(latest) => latest.needs_reply = true,
-                None => self.is_missed = true,
-            },
+            Event::Missed => {
+                self.is_missed = true;
+                self.latest.iter_mut().for_each(|latest| latest.needs_reply = true);
+            }
             Event::Takeover => {
                 if let State::AwaitingDecision { receipt_expiry: Some(expiry) } = &mut self.state {
                     *expiry = (*expiry).min(context.now + context.timeout / 2);
@@ -521,6 +521,8 @@ impl Submitter {
         let need = release_time.map_or(context.draft.need, |_| context.draft.need.min(Need::Update));
         let context = &Context { draft: Draft { need, ..context.draft }, ..*context };
         let (mut actions, flags) = (Vec::new(), self.select_flags(context));
+        // A record that is needed is repeated instead.
+        self.is_missed &= need == Need::None;
         let is_outdated = match &self.latest {
             // A record of the previous input would be replaced as soon as the write ends, and could close a batch before.
             Some(latest)
@@ -530,7 +532,7 @@ impl Submitter {
             {
                 latest.flags != flags
             }
-            Some(latest) => context.draft.is_changed || latest.flags != flags,
+            Some(latest) => context.draft.is_changed || latest.flags != flags || self.is_missed,
             None => need > Need::None || self.is_missed,
         };
         let (is_answer, budget_time) = (
