@@ -27,6 +27,7 @@ The [manual](../README.md#documentation) describes the present.
 | What keeps traffic from feeding on itself? | [overload](decisions/overload.md) |
 | How does a long message cross many hops? | [pipelined-items](decisions/pipelined-items.md) |
 | How does the mesh recover from an outage? | [recovery](decisions/recovery.md) |
+| Why does a recovery take one round? | [recovery-rounds](decisions/recovery-rounds.md) |
 | Which input wins after a disk is replaced? | [stored-inputs](decisions/stored-inputs.md) |
 | How is a new disk told from a lost one? | [first-start](decisions/first-start.md) |
 | How does a new manifest take effect? | [fleet-changes](decisions/fleet-changes.md) |
@@ -53,6 +54,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is congestion detected? | [link-congestion](decisions/link-congestion.md) |
 | How are timeouts and round times predicted? | [link-prediction](decisions/link-prediction.md) |
 | When does a link acknowledge under MAC retries? | [lazy-acknowledgments](decisions/lazy-acknowledgments.md) |
+| What if the declared MAC retries do not take place? | [missing-retries](decisions/missing-retries.md) |
 | Who is asked to sign, and who repeats a request? | [calls-and-signers](decisions/calls-and-signers.md) |
 | What does a hop cost in the sharded round? | [hop-costs](decisions/hop-costs.md) |
 | How are hidden terminals handled? | [hidden-terminals](decisions/hidden-terminals.md) |
