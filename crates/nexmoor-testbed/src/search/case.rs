@@ -189,26 +189,30 @@ impl Case {
         Ok(Self { seed, scenario, calls, quiet_s, last_inputs, options })
     }
 
-    /// Returns the time in which the mesh must settle once it is quiet.
-    pub fn get_settle_limit_s(&self) -> f64 {
-        let faults = self.scenario.faults.iter().filter(|fault| fault.is_active(self.quiet_s));
-        let is_corrupt = faults.clone().any(|fault| fault.kind.is_corrupt_firmware());
+    /// Returns how long after `quiet_s` a mesh without replicas waits for lost devices. The absence timeout runs from the
+    /// first round that misses a device.
+    fn get_absence_s(&self) -> f64 {
         let policy = &self.scenario.deployment.workflow.policy;
         let (period_s, window_s) = (policy.period.as_secs_f64(), policy.input_window.as_secs_f64());
-        // Without replicas, the absence timeout runs from the first round that misses a device.
-        let get_absence_s = |fault: &Fault| {
+        let get_wait_s = |fault: &Fault| {
             let round_s = ((fault.at_s - window_s) / period_s).ceil() * period_s + window_s;
             Some(
                 (round_s - self.quiet_s).max(0.0)
                     + policy.absence_timeout.filter(|_| policy.input_replicas == 0)?.as_secs_f64(),
             )
         };
+        let faults = self.scenario.faults.iter().filter(|fault| fault.is_active(self.quiet_s));
         let losses = faults.filter(|fault| fault.kind.is_outage() || fault.kind.is_corrupt_firmware());
-        let absence_s = losses.filter_map(get_absence_s).fold(0.0, f64::max);
+        losses.filter_map(get_wait_s).fold(0.0, f64::max)
+    }
+
+    /// Returns the time in which the mesh must settle once it is quiet.
+    pub fn get_settle_limit_s(&self) -> f64 {
+        let is_corrupt = |fault: &Fault| fault.is_active(self.quiet_s) && fault.kind.is_corrupt_firmware();
         let is_promised = self.options.radio_profile == DEFAULT_RADIO_PROFILE
-            && !is_corrupt
+            && !self.scenario.faults.iter().any(is_corrupt)
             && self.options.overrides.iter().all(|(_, value)| value != "jacobi");
-        absence_s + if is_promised { PROMISED_SETTLE_S } else { RELAXED_SETTLE_S }
+        self.get_absence_s() + if is_promised { PROMISED_SETTLE_S } else { RELAXED_SETTLE_S }
     }
 
     /// Returns the start of the last cycle, for a mesh that has recovered by `time_s`.
@@ -216,6 +220,8 @@ impl Case {
         let is_repaired = |fault: &Fault| fault.kind.is_corrupt_firmware() && !fault.is_active(self.quiet_s);
         let idle_count =
             if self.scenario.faults.iter().any(is_repaired) { READMISSION_CYCLE_COUNT } else { 0.0 };
+        // Answers from before a loss can count as a recovery while the rounds still wait for the lost devices.
+        let time_s = time_s.max(self.quiet_s + self.get_absence_s());
         ((time_s / self.options.cycle_duration_s).ceil() + idle_count) * self.options.cycle_duration_s
     }
 }

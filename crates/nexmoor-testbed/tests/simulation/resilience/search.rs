@@ -43,6 +43,11 @@ fn the_mesh_recovers_from_three_wiped_disks_during_jacobi_on_a_slow_radio() {
     assert_eq!(check_seed(3_000_562, MeshSize::Small).err().map(|failure| failure.kind), None);
 }
 
+#[test]
+fn the_last_cycle_without_replicas_follows_the_absence_timeout() {
+    assert_eq!(check_seed(770_060, MeshSize::Sharded).err().map(|failure| failure.kind), None);
+}
+
 /// Units of the binding iteration move to restarted hosts, which run them only once a round has confirmed their boots.
 #[test]
 fn the_binding_iteration_waits_for_no_unconfirmed_host() {
