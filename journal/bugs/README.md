@@ -243,7 +243,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [recreated_interface_receives_nothing](links/recreated_interface_receives_nothing.md): An idle agent received nothing after its interface was created again
 - [route_fan_out_exhausts_memory](links/route_fan_out_exhausts_memory.md): One message made a distant agent allocate 1.6 GiB
 - [slow_leader_links_lose_cycles](links/slow_leader_links_lose_cycles.md): A leader with slow links lost cycles
-- [slow_radio_stays_saturated](links/slow_radio_stays_saturated.md): After one fault, a slow radio stayed saturated for good (rarer now) (**open**)
+- [slow_radio_stays_saturated](links/slow_radio_stays_saturated.md): After one fault, a slow radio stayed saturated for good
 
 ## modflow
 

@@ -36,8 +36,18 @@ Keeping the data flowing for 8 s of congestion did. It gained nothing under MAC 
 
 - **That the budget needs no bound on its gap.** Without one, an overload of requests delayed rounds after its end.
 - **That the links limit the storm.** Neither a wider window during congestion nor slower probes changed it clearly.
+- **That fewer probes into a partition shorten its recovery.** Along a canal, one repeated probe made 492 devices answer as the partition healed. Probing only 16 unreachable devices, and the others once they were reachable, doubled those bytes, since every root member then probed them in groups of 64.
+- **That delivery reports can yield to congestion.** Holding them back while a device knows of congestion left their bytes unchanged.
 
 ## Open
 
-A brownout of 1,000 devices takes 93 to 116 s. A round without a quorum of devices is proposed just as they return, and a full poll of every region follows.
+| single seeds on Wi-SUN | before | now |
+| --- | --- | --- |
+| storm, 4,000 devices, worst cycle | 82 s | 62 s |
+| blackout, 4,000 | 124 s | 57 s |
+| partition of a canal, 1,000 | never | 238 s |
+
+Along the canal, the replies to probes delay the binding round. Then 8 MB of delivery reports jam the links that the second round needs, and the timeouts grow with that congestion.
+
+A brownout of 1,000 devices takes 80 to 116 s. A round without a quorum of devices is proposed just as they return, and a full poll of every region follows.
 Root members then probe hundreds of candidates, and routes stay up to 98 hops long after the healing.

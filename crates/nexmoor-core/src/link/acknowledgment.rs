@@ -168,7 +168,8 @@ impl SentLog {
         let sample = (arrival - frame.departure).saturating_sub(hold_time + airtime);
         pacer.contention.record_round_trip(arrival, sample, estimator.get_round_trip_time());
         estimator.record_round_trip(arrival, sample);
-        estimator.record_ack_latency(hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime);
+        estimator
+            .record_ack_latency(hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime);
         Some(sample)
     }
 

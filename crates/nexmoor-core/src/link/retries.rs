@@ -49,8 +49,9 @@ mod tests {
     #[test]
     fn only_losses_that_outnumber_the_delays_show_missing_retries() {
         let mut monitor = RetryMonitor::default();
-        let verdicts = [(200, 200), (5, 30), (30, 4), (2, 3)]
-            .map(|(loss_interval, delay_interval)| record_series(&mut monitor, loss_interval, delay_interval));
+        let verdicts = [(200, 200), (5, 30), (30, 4), (2, 3)].map(|(loss_interval, delay_interval)| {
+            record_series(&mut monitor, loss_interval, delay_interval)
+        });
         assert_eq!(verdicts, [false, true, false, false]);
     }
 }

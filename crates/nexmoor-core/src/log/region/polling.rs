@@ -198,7 +198,9 @@ impl RegionLeader {
         let complete = |item| OutboundRequest { policy, ..OutboundRequest::new(Audience::Each, nodes, item) };
         // The answers to a poll would bypass the collecting sites.
         let mesh = &runtime.environment.mesh;
-        let is_reminder = start.is_none() && mesh.get_policy().input_replicas > 0 && mesh.get_region_shards(self.region).len() > 1;
+        let is_reminder = start.is_none()
+            && mesh.get_policy().input_replicas > 0
+            && mesh.get_region_shards(self.region).len() > 1;
         let build_body =
             || if is_reminder { RequestBody::Missed { round } } else { RequestBody::Poll { round } };
         let call = runtime.publish_request(topic, id, build_body, complete);
