@@ -35,6 +35,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is a sum computed over the whole mesh? | [mesh-wide-sums](decisions/mesh-wide-sums.md) |
 | How is the mesh partitioned? | [zones](decisions/zones.md) |
 | Where do shards and their sites lie? | [site-placement](decisions/site-placement.md) |
+| What happens when failed links cut the center? | [relocation](decisions/relocation.md) |
 | Which devices are provably 3-robust? | [robustness](decisions/robustness.md) |
 | How do subscriptions work? | [pubsub](decisions/pubsub.md) |
 | What happens to an input that cannot count? | [input-losses](decisions/input-losses.md) |

@@ -29,3 +29,12 @@ A link that loses most frames at its planned delay is not avoided. At 85% loss, 
 It needs a loss estimate that excludes load and expires on an idle link.
 
 Where frames collide the estimate is two round trips, or four times the planned delay. The threshold first allowed only about twice that delay plus the excess, so a faultless link of 600 ms on a chain was reported as poor. It now allows for both round trips.
+
+## A test on the idle radio
+
+This attempt was deleted. A link whose estimated loss was high got a test a round's time after the cycle's result: 8 probes a second apart, or 32 if some were lost. It counted as poor at 75% loss before the MAC's retries, which is 10% after seven.
+
+On a ring of 24, a link with 85% loss then cost 8.7 s a cycle on `ideal` and 8.9 s on `hopping` with MAC retries, as much as a dead one. On later code the second case took 20.1 s, and we did not trace why.
+
+The radio is not idle enough for that threshold. In three cycles of `valley`, 1,000 devices ran 1,018 tests, and 10 found a healthy link lossy. Requiring two such tests in a row still made healthy links poor in `dusk`, where probes, reports and tables fill the rest of the cycle.
+With MAC retries, 32 frames cannot tell 27% loss from the 12% to 25% that collisions caused. The radio's own count of attempts would, but a UDP socket does not show it.

@@ -109,7 +109,7 @@ fn known_issue_a_recovery_of_4000_devices_misses_the_deadline() {
     }
 }
 
-/// The root's members reach each other only around the ring. A plan without that link meets the deadline.
+/// The root's members reach each other only around the ring. The committees move only after that cycle.
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn known_issue_a_dead_link_within_the_root_misses_the_deadline() {

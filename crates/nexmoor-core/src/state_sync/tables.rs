@@ -7,9 +7,11 @@ use super::Fetch;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::manifest::Sites;
+use crate::rpc::Topic;
 use crate::runtime::{Runtime, Verdict};
 use crate::table::Table;
 use crate::timer::Timer;
+use crate::transport::Audience;
 use crate::wire::{Dependency, Item};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -84,6 +86,18 @@ impl TableSync {
         Some(Item::TableDelta(digest, runtime.find_table(self.region, digest)?.encode_delta(base)))
     }
 
+    /// Returns whether this member has yet to hold a table, in a site that this cycle's move may have added. Only the leader
+    /// of such a site fetches the whole table from afar, and passes it on.
+    fn is_moving(&self, runtime: &Runtime) -> bool {
+        let cycle = runtime.environment.get_cycle_position().cycle;
+        self.decided[0].is_none()
+            && runtime
+                .get_configuration()
+                .relocation
+                .as_ref()
+                .is_some_and(|relocation| relocation.cycle == cycle)
+    }
+
     /// Stores the table in `bytes` if it is a lacking one.
     pub fn handle_table(
         &mut self,
@@ -103,6 +117,14 @@ impl TableSync {
         let Some(table) = patched.chain(whole).find(|table| table.get_digest() == digest) else {
             return Verdict::Garbled;
         };
+        let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
+        if let Some(site) = configuration.get_sites(&runtime.environment.mesh, self.region).find_site(node)
+            && self.is_moving(runtime)
+            && runtime.select_leader(&site.members) == Some(node)
+        {
+            let others = Vec::from_iter(site.members.iter().copied().filter(|member| *member != node));
+            runtime.send_item(Audience::Committee, &others, &Item::Table(digest, table.encode_entries()));
+        }
         runtime.store.modify_state().member.tables.insert_table(Arc::new(table), self.region, round, None);
         Verdict::Done
     }
@@ -129,8 +151,12 @@ impl TableSync {
         let (index, count) = (mesh.find_region_index(self.region).unwrap_or(0), mesh.get_regions().len());
         let turn = timing.get_local_timeout().min(mesh.get_policy().period / (4 * count as u32));
         let delay = turn * index as u32 + timing.get_local_timeout() * is_later.into();
-        let time = *self.idle_since.get_or_insert(*now) + delay;
-        if is_spare && !runtime.environment.poll_deadline(Timer::SpareTableFetch, time) {
+        let is_moving = self.is_moving(runtime);
+        let time =
+            *self.idle_since.get_or_insert(*now) + if is_moving { timing.get_round_timeout() } else { delay };
+        if (is_spare || (is_moving && is_later))
+            && !runtime.environment.poll_deadline(Timer::SpareTableFetch, time)
+        {
             return;
         }
         let base = self.decided[0].as_ref().map(|base| base.get_digest().to_prefix());
@@ -139,6 +165,10 @@ impl TableSync {
             let dependencies = Vec::from([runtime.describe_lacking_decision(), table]);
             let holders = list_region_holders(runtime, self.region);
             Fetch { id, dependencies, holders, data: Vec::new() }.publish_fetch(runtime);
+            // A repetition would queue a second copy behind the first.
+            if let Some(call) = runtime.rpc.get_call(Topic::Fetch(id)).filter(|_| is_moving) {
+                call.record_progress(time);
+            }
         }
     }
 }

@@ -12,23 +12,22 @@ use crate::manifest::{Committee, Configuration, Neighbor, PathSearch, Placement,
 use crate::wire::Threshold;
 use crate::{Mesh, NodeId};
 
-/// What the planned committees are preferred by, in hops, since the planner has also kept their traffic apart.
-const CENTER_PENALTY_HOPS: u64 = 8;
-const SITE_PENALTY_HOPS: [u64; 2] = [8, 4];
-/// The least gain of a move, beyond those penalties.
-const MIN_GAIN_HOPS: u64 = 4;
-/// The planned placement is kept, or restored, while failed links add at most this much to its round.
-const TOLERATED_DETOUR_HOPS: u64 = 12;
-/// The cost of a device without a working path. A sum of a few does not overflow.
-const UNREACHABLE_US: u64 = u32::MAX as u64;
+/// The least gain of a move. New leaders have to learn their routes, and the count of hops ignores bottlenecks, so smaller
+/// gains did not shorten the rounds. See `journal/decisions/relocation.md`.
+const MIN_GAIN_HOPS: u64 = 48;
+/// What a move pays for another center or another order of a region's sites, and for each new site, which fetches the whole table.
+const CHANGE_PENALTY_HOPS: u64 = 4;
+const NEW_SITE_PENALTY_HOPS: u64 = 8;
+/// A moved mesh returns to its plan once failed links add at most this much to the planned round.
+const TOLERATED_DETOUR_HOPS: u64 = 16;
+/// The cost of a reported link. It is finite, since a poor link or an outdated report cuts nobody off.
+const FAILED_LINK_HOPS: u64 = 256;
 
 pub(crate) struct PlacementSearch<'a> {
     mesh: &'a Mesh,
     configuration: &'a Configuration,
     failed_links: &'a BTreeSet<u32>,
     is_present: &'a dyn Fn(NodeId) -> bool,
-    /// The device that searches. A device to which it has no working path is unavailable.
-    origin: NodeId,
     /// The delay in microseconds from each searched source to every device.
     delays: RefCell<BTreeMap<NodeId, Vec<u32>>>,
 }
@@ -52,23 +51,23 @@ impl<'a> PlacementSearch<'a> {
     pub fn new(
         mesh: &'a Mesh,
         configuration: &'a Configuration,
-        origin: NodeId,
         failed_links: &'a BTreeSet<u32>,
         is_present: &'a dyn Fn(NodeId) -> bool,
     ) -> Self {
-        Self { mesh, configuration, failed_links, is_present, origin, delays: RefCell::default() }
+        Self { mesh, configuration, failed_links, is_present, delays: RefCell::default() }
     }
 
     fn get_delay(&self, source: NodeId, target: NodeId) -> u64 {
         let search_delays = || {
             let get_cost = |peer: &Neighbor| {
-                (!self.failed_links.contains(&peer.link_index)).then_some(peer.cost_us.into())
+                let hop_count = FAILED_LINK_HOPS * u64::from(self.failed_links.contains(&peer.link_index));
+                Some(u64::from(peer.cost_us) + self.convert_hops(hop_count))
             };
             let mut delays = vec![u32::MAX; self.mesh.get_node_count()];
             for (node, delay_us) in
                 PathSearch::new(self.mesh, [(source, 0)], get_cost).include_standby_links()
             {
-                delays[node.to_index()] = delay_us.min(UNREACHABLE_US) as u32;
+                delays[node.to_index()] = delay_us.try_into().unwrap_or(u32::MAX);
             }
             delays
         };
@@ -79,20 +78,16 @@ impl<'a> PlacementSearch<'a> {
         hop_count * self.mesh.get_extent().hop_time.as_micros() as u64
     }
 
-    fn is_available(&self, node: NodeId) -> bool {
-        (self.is_present)(node) && self.get_delay(self.origin, node) < UNREACHABLE_US
-    }
-
     fn find_leader(&self, committee: &Committee) -> Option<NodeId> {
-        committee.members.iter().copied().find(|member| self.is_available(*member))
+        committee.members.iter().copied().find(|member| (self.is_present)(*member))
     }
 
     /// Returns the delay from `leader` to the farthest of the nearest signers of `threshold`.
     fn measure_signers(&self, leader: NodeId, threshold: &Threshold) -> u64 {
-        let available = threshold.members.iter().filter(|member| self.is_available(**member));
+        let available = threshold.members.iter().filter(|member| (self.is_present)(**member));
         let mut delays = Vec::from_iter(available.map(|member| self.get_delay(leader, *member)));
         delays.sort_unstable();
-        delays.get(threshold.count.saturating_sub(1)).copied().unwrap_or(UNREACHABLE_US)
+        delays.get(threshold.count.saturating_sub(1)).copied().unwrap_or(u32::MAX.into())
     }
 
     /// Returns the devices that send to the first site of the region at `region_index`.
@@ -105,7 +100,7 @@ impl<'a> PlacementSearch<'a> {
                 .get_zone_nodes(region)
                 .iter()
                 .copied()
-                .filter(|node| self.is_available(*node))
+                .filter(|node| (self.is_present)(*node))
                 .collect();
         }
         sites.into_iter().filter_map(|(_, site)| self.find_leader(site)).collect()
@@ -123,11 +118,8 @@ impl<'a> PlacementSearch<'a> {
             self.measure_signers(leaders[position], &Threshold::for_region_value(self.mesh, sites[position]))
         });
         let source_us = sources.iter().map(|source| self.get_delay(leaders[0], *source)).max().unwrap_or(0);
-        let moved =
-            (0..).zip(&steps[1]).zip(SITE_PENALTY_HOPS).filter(|((planned, index), _)| planned != *index);
-        let penalty_us = self.convert_hops(moved.map(|(_, hop_count)| hop_count).sum());
         let path_us = 2 * source_us + self.get_delay(leaders[0], leaders[1]);
-        Some(SiteOption { steps, leaders, cost_us: path_us + 4 * first_us + 2 * second_us + penalty_us })
+        Some(SiteOption { steps, leaders, cost_us: path_us + 4 * first_us + 2 * second_us })
     }
 
     /// Returns the sites that one step leads to from `sites`, which have the `held` indexes: any order, with at most one replaced.
@@ -144,8 +136,7 @@ impl<'a> PlacementSearch<'a> {
             }
         }
         let take_step = |indexes: Vec<u8>| {
-            let next = sites
-                .move_sites(self.mesh, region_index, [held, &indexes], &|node| self.is_available(node))?;
+            let next = sites.move_sites(self.mesh, region_index, [held, &indexes], self.is_present)?;
             Some((indexes, next))
         };
         choices.into_iter().filter_map(take_step).collect()
@@ -171,10 +162,14 @@ impl<'a> PlacementSearch<'a> {
     }
 
     /// Returns the time of a round with the center at `index` and the best of each region's `options`, and the two steps to that.
-    fn evaluate_center(&self, index: u8, options: &[Vec<SiteOption>]) -> Option<(u64, [Placement; 2])> {
+    fn evaluate_center(
+        &self,
+        index: u8,
+        options: &[Vec<SiteOption>],
+        has_penalties: bool,
+    ) -> Option<(u64, [Placement; 2])> {
         let (mesh, current) = (self.mesh, self.configuration.get_placement());
-        let (roots, council) =
-            self.configuration.move_center(mesh, index, &|node| self.is_available(node))?;
+        let (roots, council) = self.configuration.move_center(mesh, index, self.is_present)?;
         let (root, proposer) = roots.iter().find_map(|root| Some((root, self.find_leader(root)?)))?;
         // The center moves last, so that one proposer leads both steps.
         let (mut steps, mut slowest_us) =
@@ -184,9 +179,10 @@ impl<'a> PlacementSearch<'a> {
             let compute_cost = |option: &SiteOption| {
                 let path_us: u64 =
                     option.leaders.iter().map(|leader| self.get_delay(proposer, *leader)).sum();
-                option.cost_us
-                    + path_us
-                    + self.convert_hops(MIN_GAIN_HOPS * u64::from(option.steps[1] != held))
+                let new_count = option.steps[1].iter().filter(|index| !held.contains(index)).count() as u64;
+                let hop_count = CHANGE_PENALTY_HOPS * u64::from(option.steps[1] != held)
+                    + NEW_SITE_PENALTY_HOPS * new_count;
+                option.cost_us + path_us + self.convert_hops(hop_count * u64::from(has_penalties))
             };
             // A region without an option is cut off, or waits for a repair of its sites.
             let Some(best) = options.iter().min_by_key(|option| compute_cost(option)) else { continue };
@@ -196,8 +192,7 @@ impl<'a> PlacementSearch<'a> {
                 placement.sites.retain(|_, indexes| !is_planned(indexes));
             }
         }
-        let hop_count =
-            CENTER_PENALTY_HOPS * u64::from(index != 0) + MIN_GAIN_HOPS * u64::from(index != current.center);
+        let hop_count = CHANGE_PENALTY_HOPS * u64::from(has_penalties && index != current.center);
         let center_us = 4 * self.measure_signers(proposer, &Threshold::for_quorum(council))
             + 2 * self.measure_signers(proposer, &Threshold::for_root_value(mesh, root));
         Some((slowest_us + center_us + self.convert_hops(hop_count), steps))
@@ -207,7 +202,7 @@ impl<'a> PlacementSearch<'a> {
         let list_options = |region_index| {
             let options = self.list_site_options(region_index);
             // The other regions need none of these searches.
-            self.delays.borrow_mut().retain(|source, _| *source == self.origin);
+            self.delays.borrow_mut().clear();
             options
         };
         (0..self.configuration.regions.len()).map(list_options).collect()
@@ -216,7 +211,7 @@ impl<'a> PlacementSearch<'a> {
     /// Returns the time of a round with the planned committees on the planned links.
     fn evaluate_plan(&self) -> Option<u64> {
         let (planned, failed_links) = (self.mesh.get_first_configuration(), BTreeSet::new());
-        let search = PlacementSearch::new(self.mesh, planned, self.origin, &failed_links, &|_| true);
+        let search = PlacementSearch::new(self.mesh, planned, &failed_links, &|_| true);
         let evaluate_region = |(region_index, sites): (usize, &Sites)| {
             let indexes = Placement::default().list_site_indexes(self.mesh, region_index);
             Vec::from_iter(search.evaluate_sites(
@@ -226,24 +221,34 @@ impl<'a> PlacementSearch<'a> {
             ))
         };
         let options = Vec::from_iter(planned.regions.iter().enumerate().map(evaluate_region));
-        Some(search.evaluate_center(0, &options)?.0)
+        Some(search.evaluate_center(0, &options, false)?.0)
     }
 
     /// Returns the placement after each step of the best move. There is no step if no move gains enough.
     pub fn list_best_steps(&self) -> Vec<Placement> {
-        let options = self.list_all_options();
-        let keep_planned = |options: &Vec<SiteOption>| {
-            Vec::from_iter(options.iter().filter(|option| is_planned(&option.steps[1])).cloned())
+        let (options, current) = (self.list_all_options(), self.configuration.get_placement());
+        let evaluate_placement = |placement: &Placement| {
+            let select_option = |(region_index, options): (usize, &Vec<SiteOption>)| {
+                let indexes = placement.list_site_indexes(self.mesh, region_index);
+                Vec::from_iter(options.iter().filter(|option| option.steps[1] == indexes).cloned())
+            };
+            let selected = Vec::from_iter(options.iter().enumerate().map(select_option));
+            self.evaluate_center(placement.center, &selected, false)
+                .filter(|(_, [_, last])| last == placement)
         };
-        // Only failures are a reason to leave the plan, even where an alternate looks faster.
+        // Only failures are a reason to be away from the plan, even where an alternate looks faster.
         let limit_us = self.evaluate_plan().unwrap_or(0) + self.convert_hops(TOLERATED_DETOUR_HOPS);
-        let planned = self.evaluate_center(0, &Vec::from_iter(options.iter().map(keep_planned)));
-        let planned =
-            planned.filter(|(cost_us, [_, last])| *cost_us <= limit_us && *last == Placement::default());
-        let center_count = self.mesh.get_manifest().alternates.centers.len() as u8;
-        let placements = (0..=center_count).filter_map(|index| self.evaluate_center(index, &options));
-        let best = planned.or_else(|| placements.min_by_key(|(cost_us, _)| *cost_us));
-        let steps = best.into_iter().flat_map(|(_, steps)| steps);
-        steps.filter(|placement| placement != self.configuration.get_placement()).collect()
+        let planned = evaluate_placement(&Placement::default()).filter(|(cost_us, _)| *cost_us <= limit_us);
+        let find_best = || {
+            let (current_us, _) = evaluate_placement(current)?;
+            let center_count = self.mesh.get_manifest().alternates.centers.len() as u8;
+            let placements =
+                (0..=center_count).filter_map(|index| self.evaluate_center(index, &options, true));
+            let gainful =
+                placements.filter(|(cost_us, _)| cost_us + self.convert_hops(MIN_GAIN_HOPS) <= current_us);
+            gainful.min_by_key(|(cost_us, _)| *cost_us)
+        };
+        let steps = planned.or_else(find_best).into_iter().flat_map(|(_, steps)| steps);
+        steps.filter(|placement| placement != current).collect()
     }
 }

@@ -36,10 +36,13 @@ pub(crate) fn is_link_surveyed_by(
         .any(|node| configuration.get_collecting_site(mesh, mesh.get_node_shard(node)).contains(member))
 }
 
-/// Returns whether this device has had the result of the current cycle for `delay`.
+/// Returns whether this device has had the result of the current cycle for `delay`, and knows of no long queue. Such a queue
+/// makes working links look failed.
 pub(crate) fn poll_idle_radio(runtime: &mut Runtime, delay: Duration) -> bool {
     let time = runtime.transport.find_completion_time(runtime.environment.get_cycle_position().cycle);
-    time.is_some_and(|time| runtime.environment.poll_deadline(Timer::LinkSurvey, time + delay))
+    let environment = &mut runtime.environment;
+    let congestion_end = environment.now + environment.get_queueing_allowance();
+    time.is_some_and(|time| environment.poll_deadline(Timer::LinkSurvey, congestion_end.max(time + delay)))
 }
 
 #[derive(Default)]

@@ -99,7 +99,9 @@ fn committees_are_listed_with_what_they_tolerate() {
         report.to_string().contains("site (3 for each region): of 5 members, 2 may be corrupt"),
         "{report}"
     );
-    assert!(report.to_string().contains("mesh-wide value with a probability of 2e-5"), "{report}");
+    // Each of the four centers has 2.2e-5.
+    assert_eq!(report.alternate_center_count, 3);
+    assert!(report.to_string().contains("mesh-wide value with a probability of 9e-5"), "{report}");
     assert!(report.to_string().contains("council: of 16 members, 5 may be corrupt"), "{report}");
     // Three signers certify a region's value and four the root's, however many members there are.
     let report = build_report(16, build_clique(16));

@@ -87,9 +87,9 @@ impl Survey {
 
     /// Returns the state after the last reply. A move waits until each member that it adds has replied.
     fn conclude(mut self, context: &Context<'_>) -> State {
-        let Context { mesh, node, configuration, membership, cycle, .. } = *context;
+        let Context { mesh, configuration, membership, cycle, .. } = *context;
         let is_present = |node| membership.is_present(node) && !self.silent.contains(&node);
-        let search = PlacementSearch::new(mesh, configuration, node, &self.failed_links, &is_present);
+        let search = PlacementSearch::new(mesh, configuration, &self.failed_links, &is_present);
         let steps = search.list_best_steps();
         let take_step = |held: Configuration, step| held.move_committees(mesh, step, cycle, &is_present);
         let Some(next) =
@@ -212,7 +212,12 @@ impl Relocator {
                 .get_or_insert((position.cycle, position.elapsed.saturating_sub(position.window)));
         }
         self.follow_steps(runtime);
+        // A new site needs its table before the next window.
+        let timing = runtime.environment.timing;
+        let is_late =
+            position.elapsed + timing.get_round_timeout() + timing.get_round_time() > position.period;
         if !is_leader
+            || is_late
             || self.latest_decision.is_none_or(|(cycle, _)| cycle != position.cycle)
             || mesh.get_manifest().alternates.list_committees().next().is_none()
             || self.is_move_void(runtime, position.cycle)
