@@ -47,13 +47,13 @@ class Run:
 
 
 METHODS = [
-    Method("Jacobi", "groundwater", ("groundwater.method=jacobi", "groundwater.unit=device"), 25),
-    Method("push-sum", "mean_moisture", ("mean_moisture.method=push_sum", "groundwater.method=direct"), 100),
+    Method("Jacobi", "groundwater", ("groundwater.method=jacobi", "groundwater.unit=device"), 20),
+    Method("push-sum", "mean_moisture", ("mean_moisture.method=push_sum", "groundwater.method=direct"), 60),
 ]
 CONDITIONS = [
     Condition("no loss", "#0072b2", 0.0, False),
     Condition("20% loss", "#009e73", 0.2, False),
-    Condition("20% loss, and a device whose values are 1% off", "#d55e00", 0.2, True),
+    Condition("20% loss, and a device that garbles its values", "#d55e00", 0.2, True),
 ]
 
 
@@ -80,7 +80,7 @@ def run_simulation(nexmoor: str, method: Method, condition: Condition) -> Run:
         iterates = [
             iterate
             for iterate in read_lines(trace)
-            if iterate["stage"] == method.stage and iterate["unit"] != CORRUPT_INDEX and iterate["time_s"] > WINDOW_S
+            if iterate["stage"] == method.stage and iterate["is_binding"] and iterate["unit"] != CORRUPT_INDEX
         ]
         settled = {
             str(event["node"]): event
@@ -97,8 +97,10 @@ def compute_curves(run: Run, exact: dict[str, dict]) -> tuple[list[float], list[
     latest_errors: dict[int, float] = {}
     for iterate in run.iterates:
         value = exact[str(iterate["unit"])]["value"]
+        if iterate["residual"] is None:
+            continue
         end_s = ((iterate["time_s"] - WINDOW_S) // BIN_S + 1) * BIN_S
-        residuals[end_s] = max(residuals.get(end_s, MIN_RESIDUAL), abs((iterate["residual"] or 0) / value))
+        residuals[end_s] = max(residuals.get(end_s, MIN_RESIDUAL), abs(iterate["residual"] / value))
         latest_errors[iterate["unit"]] = abs(iterate["values"][0] / value - 1)
         errors[end_s] = max(*latest_errors.values(), MIN_RESIDUAL)
     return list(residuals), list(residuals.values()), list(errors.values())
@@ -128,9 +130,9 @@ def main() -> None:
         residual_axes.set(title=f"{method.title} on {DEVICE_COUNT} devices", xlim=(0, method.duration_s))
         error_axes.axhline(1e-6, color="gray", linestyle=":", label="tolerance")
         error_axes.set_xlabel("seconds after the input window")
-        error_axes.legend(loc="lower left", fontsize=9)
+        error_axes.legend(loc="upper right", fontsize=9)
     columns[0][0].set(ylabel="largest residual", ylim=(MIN_RESIDUAL, 1))
-    columns[0][1].set_ylabel("largest error of an iterate")
+    columns[0][1].set_ylabel("largest distance from the settled answer")
     for axes in figure.axes:
         axes.grid(alpha=0.3)
     figure.legend(handles=columns[0][0].get_lines(), loc="outside lower center", ncols=len(CONDITIONS), frameon=False)

@@ -34,6 +34,8 @@ struct Violation {
 pub struct IterateSample {
     /// The index of the stage in the workflow.
     pub stage_index: usize,
+    /// Whether the round is binding.
+    pub is_binding: bool,
     /// The unit, which is the index of a device or of a zone.
     pub unit: u32,
     /// The unit's updates in this round so far, this one included.
@@ -310,7 +312,7 @@ impl Iteration for MonitoredIteration {
         let residual = changes.reduce(f64::max).filter(|_| *count > 0);
         *count += 1;
         let sample =
-            IterateSample { stage_index: self.stage_index, unit: self.unit, count: *count, residual, values };
+            IterateSample { stage_index: self.stage_index, is_binding: self.is_binding, unit: self.unit, count: *count, residual, values };
         self.monitor.lock_observations().iterates.push(sample);
         update
     }

@@ -60,8 +60,7 @@ fn known_issue_a_long_chain_misses_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "the deadline is missed")]
-fn known_issue_jacobi_on_a_stiff_aquifer_misses_the_deadline() {
+fn jacobi_on_a_stiff_aquifer_meets_the_deadline() {
     let overrides = vec![("groundwater.method".into(), "jacobi".into())];
     assert_deadline(GenerateOptions {
         kind: Kind::Steady,

@@ -244,6 +244,16 @@ impl<T: Real> Algorithm for TransientSolve<T> {
         })
     }
 
+    fn prepare_unit(
+        &self,
+        context: &Context<'_>,
+        query: &Query,
+        shard: ZoneId,
+        members: &[Member<'_>],
+    ) -> Result<Payload, StageError> {
+        self.solver.prepare_unit(context, query, shard, members)
+    }
+
     fn start_iteration(
         &self,
         context: &Context<'_>,

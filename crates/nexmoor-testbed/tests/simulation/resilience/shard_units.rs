@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
+use nexmoor_core::manifest::Setting;
 use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_core::{Answer, NodeId, Reason};
 use nexmoor_testbed::check::{CheckOptions, check_history};
@@ -90,6 +91,19 @@ fn the_collecting_leaders_iterate_and_the_trace_shows_their_residuals_fall() {
             residuals.iter().any(|residual| *residual > 1e-2) && residuals[residuals.len() - 1] < 1e-4,
             "{residuals:?}"
         );
+    }
+}
+
+#[test]
+fn the_shards_solve_each_step_of_a_transient_aquifer() {
+    let mut scenario = create_scenario(100, "shard");
+    let settings = &mut scenario.deployment.workflow.stages[GROUNDWATER].settings;
+    settings.extend([("storage", 100.0), ("initial", 50.0)].map(|(key, value)| (key.into(), Setting::Number(value))));
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    for cycle in [0.0, 1.0] {
+        simulation.run_until(cycle * scenario.get_cycle_duration_s() + WINDOW_S + SETTLE_S);
+        let answer = get_binding_answer(&simulation, NodeId(0), GROUNDWATER).unwrap();
+        assert_eq!((answer.reason, answer.method), (None, Some("block_jacobi")), "cycle {cycle}");
     }
 }
 

@@ -75,6 +75,7 @@ struct IterateReport<'a> {
     time_s: f64,
     device: &'a str,
     stage: &'a str,
+    is_binding: bool,
     unit: u32,
     count: u32,
     residual: Option<f64>,
@@ -123,13 +124,13 @@ fn print_timer_expiries(simulation: &mut Simulation, context: &Context) -> anyho
 
 fn write_iterates(simulation: &mut Simulation, file: &mut impl Write) -> std::io::Result<()> {
     for TracedIterate { time_s, node, sample } in simulation.take_iterates() {
-        let (manifest, IterateSample { stage_index, unit, count, residual, values }) =
+        let (manifest, IterateSample { stage_index, is_binding, unit, count, residual, values }) =
             (simulation.get_mesh().get_manifest(), sample);
         let (device, stage) =
             (&manifest.devices[node.to_index()].name, &manifest.workflow.stages[stage_index].name);
         serde_json::to_writer(
             &mut *file,
-            &IterateReport { time_s, device, stage, unit, count, residual, values },
+            &IterateReport { time_s, device, stage, is_binding, unit, count, residual, values },
         )?;
         writeln!(file)?;
     }
