@@ -254,6 +254,10 @@ impl Algorithm for MonitoredAlgorithm {
         self.inner.evaluate(context, result, cell_result, member)
     }
 
+    fn predict_result(&self, context: &Context<'_>, query: &Query) -> Option<Payload> {
+        self.inner.predict_result(context, query)
+    }
+
     fn prepare_unit(
         &self,
         context: &Context<'_>,

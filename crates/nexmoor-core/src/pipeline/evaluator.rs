@@ -22,6 +22,7 @@ pub(super) fn is_trusted(environment: &Environment, stage_index: usize) -> bool 
     environment.stages[stage_index].is_verifiable() || environment.mesh.get_policy().assume_no_corrupt_devices
 }
 
+#[derive(Clone)]
 pub(crate) struct Evaluator {
     pub header: Arc<RoundHeader>,
     /// The value of each parameter, or its default.

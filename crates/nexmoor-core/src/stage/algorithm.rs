@@ -259,6 +259,12 @@ pub trait Algorithm: Send + Sync {
         certified_reason
     }
 
+    /// Returns the result that the iteration of `query` will probably end with, bit for bit. The sites then send their outcomes
+    /// while the root concludes. For that, [`Self::evaluate_cell`] gets only the details within the region.
+    fn predict_result(&self, _context: &Context<'_>, _query: &Query) -> Option<Payload> {
+        None
+    }
+
     /// With [`Placement::Shard`](super::Placement::Shard): returns what the host of `shard` needs of its devices `members`.
     /// It is sent over the radio, and a corrupt site member can substitute any valid payload.
     fn prepare_unit(

@@ -144,6 +144,10 @@ impl<T: Real> Algorithm for CheckedSolve<T> {
         self.solver.evaluate(context, result, cell_result, member)
     }
 
+    fn predict_result(&self, context: &Context<'_>, query: &Query) -> Option<Payload> {
+        self.solver.predict_result(context, query)
+    }
+
     fn prepare_unit(
         &self,
         context: &Context<'_>,

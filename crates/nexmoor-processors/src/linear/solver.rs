@@ -71,11 +71,12 @@ fn build_direct_step(value_bytes: u8) -> Step {
     Step::Sweep(SweepKind::Direct { value_bytes }.into_query(None))
 }
 
+fn encode_result(method: Method, accuracy: Accuracy) -> Payload {
+    Payload { reals: vec![accuracy.absolute_error, accuracy.largest_value], bytes: vec![method as u8] }
+}
+
 fn build_result(method: Method, accuracy: Accuracy) -> Step {
-    Step::Done(Payload {
-        reals: vec![accuracy.absolute_error, accuracy.largest_value],
-        bytes: vec![method as u8],
-    })
+    Step::Done(encode_result(method, accuracy))
 }
 
 /// Returns the result of a speculated direct solve, in 4 bytes.
@@ -337,6 +338,11 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         };
         let relative_error = values.iter().map(compute_relative_error).fold(0.0, f64::max);
         Ok(Estimate { values, absolute_error, relative_error, method })
+    }
+
+    fn predict_result(&self, _context: &Context<'_>, query: &Query) -> Option<Payload> {
+        let SweepKind::BlockJacobi(attempt) = SweepKind::from_query(query).ok()? else { return None };
+        Some(encode_result(Method::BlockJacobi, self.block_jacobi.as_ref()?.plan_accuracy(&attempt)?))
     }
 
     fn prepare_unit(

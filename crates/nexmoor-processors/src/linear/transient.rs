@@ -244,6 +244,10 @@ impl<T: Real> Algorithm for TransientSolve<T> {
         })
     }
 
+    fn predict_result(&self, context: &Context<'_>, query: &Query) -> Option<Payload> {
+        self.solver.predict_result(context, query)
+    }
+
     fn prepare_unit(
         &self,
         context: &Context<'_>,

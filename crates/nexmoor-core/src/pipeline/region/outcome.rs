@@ -9,6 +9,7 @@ use crate::crypto::encode_value;
 use crate::environment::Environment;
 use crate::feedback::encode_device_values;
 use crate::pipeline::computation::Computation;
+use crate::pipeline::evaluator::Evaluator;
 use crate::pipeline::hosting::is_hosted_elsewhere;
 use crate::stage::{Payload, StageError};
 use crate::table::{EntryInput, Table};
@@ -93,6 +94,8 @@ struct PartBuilder<'a> {
     environment: &'a Environment,
     mesh: &'a Mesh,
     computation: &'a Computation,
+    /// That of `computation`, or a prediction of it.
+    evaluator: &'a Evaluator,
     state: &'a RegionState,
     scope: &'a OutcomeScope,
     /// The indexes of the stages that the outcome leaves out.
@@ -114,7 +117,7 @@ impl PartBuilder<'_> {
 
     fn build_part(&self, zone: ZoneId) -> OutcomePart {
         let Self { mesh, computation, state, .. } = self;
-        let (nodes, evaluator) = (mesh.get_zone_nodes(zone), &computation.evaluator);
+        let (nodes, evaluator) = (mesh.get_zone_nodes(zone), self.evaluator);
         let find_explicit_entry = |node: &NodeId| {
             let entry = state.table.get_entry(mesh, *node);
             (self.scope.explicit.contains(*node) || (entry.is_input_refused && !entry.is_faulty))
@@ -170,13 +173,35 @@ pub(super) fn build_outcomes(
     scope: &OutcomeScope,
     omits_iterations: bool,
 ) -> Option<Vec<Outcome>> {
+    let description = describe_outcome(&environment.mesh, computation, region, omits_iterations);
+    evaluate_stages(environment, computation, region, &description.1)?;
+    assemble_outcomes(environment, (computation, &computation.evaluator), region, scope, description)
+}
+
+/// Returns the outcomes that follow if the next phase result leads to `predicted`.
+pub(super) fn predict_outcomes(
+    environment: &Environment,
+    (computation, predicted): (&Computation, &Evaluator),
+    region: ZoneId,
+    scope: &OutcomeScope,
+) -> Option<Vec<Outcome>> {
+    let mut description = describe_outcome(&environment.mesh, computation, region, false);
+    description.0.phase_result_count += 1;
+    assemble_outcomes(environment, (computation, predicted), region, scope, description)
+}
+
+fn assemble_outcomes(
+    environment: &Environment,
+    (computation, evaluator): (&Computation, &Evaluator),
+    region: ZoneId,
+    scope: &OutcomeScope,
+    (progress, omitted): (Progress, BTreeSet<usize>),
+) -> Option<Vec<Outcome>> {
     let mesh = &*environment.mesh;
-    let (progress, omitted) = describe_outcome(mesh, computation, region, omits_iterations);
-    evaluate_stages(environment, computation, region, &omitted)?;
     let state = computation.regions.get(&region)?;
     (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?])
         .then_some(())?;
-    let builder = PartBuilder { environment, mesh, computation, state, scope, omitted: &omitted };
+    let builder = PartBuilder { environment, mesh, computation, evaluator, state, scope, omitted: &omitted };
     let parts = match &scope.cells {
         None => mesh.get_region_shards(region).iter().flat_map(|shard| builder.split_zone(*shard)).collect(),
         Some(cells) => {
@@ -184,7 +209,7 @@ pub(super) fn build_outcomes(
             cells.map(|cell| builder.build_part(cell)).collect()
         }
     };
-    let mut stages = computation.evaluator.stages.clone();
+    let mut stages = evaluator.stages.clone();
     for index in omitted {
         let message = "the members that held this round's iteration have restarted or failed";
         stages[index] = StageState::Failed(StageError::new(Reason::NoRound, message));

@@ -89,14 +89,15 @@ impl Reducer {
         Some(batches.find(|(other, _)| **other == prefix)?.1.clone())
     }
 
+    /// Returns the aggregate of an iteration in the pass that certifies it.
     pub fn advance_phases(
         &mut self,
         runtime: &mut Runtime,
         computation: &mut Computation,
         threshold: &Threshold,
         is_eager: bool,
-    ) {
-        let region = self.region;
+    ) -> Option<Aggregate> {
+        let (region, mut checked) = (self.region, None);
         self.reductions.retain(|id, _| computation.find_phase(*id).is_some());
         for (index, phase) in
             Vec::from_iter(computation.evaluator.list_phases().map(|(index, phase)| (index, phase.clone())))
@@ -118,6 +119,10 @@ impl Reducer {
                 (threshold, is_eager),
             );
             aggregate.iter().for_each(|item| runtime.send_reply(self.requester, item));
+            if let Some(Item::Aggregate(certificate)) = aggregate.filter(|_| phase.query.iteration.is_some()) {
+                checked = Some(certificate.content.clone());
+            }
         }
+        checked
     }
 }

@@ -6,12 +6,13 @@ use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::outcome::{Base, build_outcomes, describe_outcome};
+use super::outcome::{Base, build_outcomes, describe_outcome, predict_outcomes};
 use super::releaser::{Action, Context, Event, Recipients, Releaser, State};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
 use crate::pipeline::computation::Computation;
+use crate::pipeline::evaluator::Evaluator;
 use crate::rpc::Topic;
 use crate::runtime::Runtime;
 use crate::timer::Timer;
@@ -98,6 +99,8 @@ pub(super) struct Release {
     releaser: Releaser<Draft>,
     /// The events since the latest pass.
     events: Vec<Event<Draft>>,
+    /// The parts that have been sent ahead of an iteration's result.
+    predicted: Vec<Part>,
     /// The latest outcome for the whole region.
     certified: Option<(Vec<Part>, Signatures)>,
 }
@@ -122,7 +125,7 @@ fn build_draft(
     Runtime { environment, transport, .. }: &mut Runtime,
     computation: &mut Computation,
     leadership: &Leadership<'_>,
-    selection: &Recipients,
+    (selection, predicted): (&Recipients, Option<&Evaluator>),
 ) -> Option<Option<Draft>> {
     let (environment, region) = (&*environment, leadership.region);
     let mesh = &*environment.mesh;
@@ -146,7 +149,10 @@ fn build_draft(
         explicit,
         long_tagged: base.map(|base| base.list_long_tagged(mesh, region, table)),
     };
-    let outcomes = build_outcomes(environment, computation, region, &scope, leadership.omits_iterations)?;
+    let outcomes = match predicted {
+        Some(predicted) => predict_outcomes(environment, (computation, predicted), region, &scope)?,
+        None => build_outcomes(environment, computation, region, &scope, leadership.omits_iterations)?,
+    };
     let build_part = |outcome: Outcome| {
         let nodes = mesh.get_zone_nodes(outcome.part.zone).iter().copied();
         let (recipients, mut abridged) =
@@ -171,6 +177,20 @@ impl Release {
         self.events.push(
             request.map_or(Event::Appointed, |(author, id, progress)| Event::Requested(author, id, progress)),
         );
+    }
+
+    /// Sends the parts of the `predicted` outcome without signatures. If the prediction holds, only those have yet to follow.
+    pub fn send_prediction(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        leadership: &Leadership<'_>,
+        predicted: &Evaluator,
+    ) {
+        let draft = build_draft(runtime, computation, leadership, (&Recipients::All, Some(predicted)));
+        self.predicted = draft.flatten().map_or_else(Vec::new, |draft| draft.parts);
+        self.predicted.retain(|part| !part.crosses_council);
+        self.predicted.iter_mut().for_each(|part| part.send_part(runtime, None));
     }
 
     /// Returns since when a device has waited for the reply to its fetch.
@@ -257,7 +277,11 @@ impl Release {
             Action::Idle => {}
             Action::Wait(time) => _ = runtime.environment.poll_deadline(Timer::FetchRelease, time),
             Action::Build(selection) => {
-                if let Some(draft) = build_draft(runtime, computation, leadership, &selection) {
+                if let Some(mut draft) = build_draft(runtime, computation, leadership, (&selection, None)) {
+                    for part in draft.iter_mut().flat_map(|draft| &mut draft.parts) {
+                        let sent = self.predicted.extract_if(.., |other| other.abridged == part.abridged).next();
+                        part.sent = sent.and_then(|other| other.sent);
+                    }
                     self.releaser.handle_event(&context, Event::Built(selection, draft));
                     runtime.environment.request_pass();
                 }

@@ -31,7 +31,7 @@ pub(super) struct Summary {
     pub largest_input: Magnitude,
     /// Lower bounds on the largest and the smallest committed magnitude.
     largest_value: Magnitude,
-    smallest_value: Magnitude,
+    pub smallest_value: Magnitude,
     /// Whether any host reported that it committed at the timeout.
     pub has_timeout: bool,
     /// The units with the largest residuals above the tolerance, worst first.

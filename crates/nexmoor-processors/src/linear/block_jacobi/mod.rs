@@ -38,6 +38,8 @@ const MAX_MAGNITUDE: f64 = 1e150;
 const BASELINE_SWEEP_COUNT: usize = 50;
 /// The share of the error budget that the rounding of an operand, or of a commit, may take.
 const ROUNDING_SHARE: f64 = 0.05;
+/// A check states the planned accuracy only if every value is this far above the expected floor, which leaves room for rounding.
+const PLANNED_FLOOR_MARGIN: f64 = 1.25;
 /// The longest timeout of one attempt, in hop times.
 const MAX_TIMEOUT_HOPS: u32 = 4_000;
 
@@ -223,6 +225,13 @@ impl BlockJacobi {
         Ok(Box::new(iteration.ok_or(UNSOLVABLE)?))
     }
 
+    /// Returns the accuracy that the hosts aim at, if the solution is expected to stay away from 0. A check states that in place
+    /// of a better one, so that the regions can predict its result.
+    pub fn plan_accuracy(&self, attempt: &Attempt) -> Option<Accuracy> {
+        let absolute_error = self.plan.target.error * attempt.expected_floor;
+        (absolute_error > 0.0).then_some(Accuracy { absolute_error, largest_value: attempt.expected_floor })
+    }
+
     pub fn finish_attempt(
         &self,
         mesh: &Mesh,
@@ -232,7 +241,11 @@ impl BlockJacobi {
     ) -> Result<Verdict, StageError> {
         let (accuracy, summary) = self.judge_total(mesh, total)?;
         if let Some(accuracy) = accuracy {
-            return Ok(Verdict::Passed(accuracy));
+            let planned = self.plan_accuracy(attempt).filter(|planned| {
+                accuracy.absolute_error <= planned.absolute_error
+                    && summary.smallest_value.to_value() >= PLANNED_FLOOR_MARGIN * attempt.expected_floor
+            });
+            return Ok(Verdict::Passed(planned.unwrap_or(accuracy)));
         }
         let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
         let silent_units =
