@@ -97,7 +97,8 @@ def compute_curves(run: Run, exact: dict[str, dict]) -> tuple[list[float], list[
     latest_errors: dict[int, float] = {}
     for iterate in run.iterates:
         value = exact[str(iterate["unit"])]["value"]
-        if iterate["residual"] is None:
+        # An update has no residual until a peer has published.
+        if not iterate["residual"]:
             continue
         end_s = ((iterate["time_s"] - WINDOW_S) // BIN_S + 1) * BIN_S
         residuals[end_s] = max(residuals.get(end_s, MIN_RESIDUAL), abs(iterate["residual"] / value))
@@ -132,7 +133,7 @@ def main() -> None:
         error_axes.set_xlabel("seconds after the input window")
         error_axes.legend(loc="upper right", fontsize=9)
     columns[0][0].set(ylabel="largest residual", ylim=(MIN_RESIDUAL, 1))
-    columns[0][1].set_ylabel("largest distance from the settled answer")
+    columns[0][1].set_ylabel("largest distance from the answer")
     for axes in figure.axes:
         axes.grid(alpha=0.3)
     figure.legend(handles=columns[0][0].get_lines(), loc="outside lower center", ncols=len(CONDITIONS), frameon=False)
