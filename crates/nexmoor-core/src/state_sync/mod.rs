@@ -45,7 +45,7 @@ impl Fetch {
             let is_long = self
                 .dependencies
                 .iter()
-                .any(|dependency| matches!(dependency, Dependency::Table(_) | Dependency::TableDelta(..)));
+                .any(|dependency| matches!(dependency, Dependency::Table(_) | Dependency::TableDelta(..) | Dependency::Details(..)));
             OutboundRequest {
                 data: self.data,
                 policy: RetryPolicy {

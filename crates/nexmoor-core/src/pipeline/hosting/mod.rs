@@ -206,7 +206,7 @@ impl Hosting {
                 };
                 let running = previous.units.remove(&key).filter(|unit| unit.round == round);
                 let mut unit = running.unwrap_or_else(start_unit);
-                let running = RunningPhase { phase, plan, configuration, region, find_host, is_released: true };
+                let running = RunningPhase { phase, plan, configuration, region, find_host };
                 unit.advance_unit(runtime, &mut self.state, &running);
                 if number == node.0
                     && plan.placement.is_per_device()
@@ -251,8 +251,7 @@ impl Hosting {
             let mut unit = previous.units.remove(&key).filter(|_| !is_new).unwrap_or_else(start_unit);
             let (configuration, find_host) =
                 (&runtime.get_configuration(), &|unit| held.find_host(&mesh, unit));
-            let is_released = outcomes.list_views().any(|view| view.progress.round >= *round);
- let running = RunningPhase { phase, plan, configuration, region: mesh.get_shard_region(*shard), find_host, is_released };
+             let running = RunningPhase { phase, plan, configuration, region: mesh.get_shard_region(*shard), find_host };
             unit.advance_unit(runtime, &mut self.state, &running);
             self.hosted.units.insert(key, unit);
         }

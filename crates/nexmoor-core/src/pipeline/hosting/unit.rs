@@ -61,9 +61,6 @@ pub(super) struct RunningPhase<'a> {
     /// The region that checks the unit's commit.
     pub region: ZoneId,
     pub find_host: &'a dyn Fn(u32) -> Option<NodeId>,
-    /// Whether the round's first outcome has arrived. Until then the radio belongs to the council and to that outcome, so each
-    /// peer gets only the first value.
-    pub is_released: bool,
 }
 
 /// A unit's commit in the running phase.
@@ -256,9 +253,9 @@ impl Unit {
     }
 
     /// A value goes over the link to a neighbor, and is signed and routed to any other host.
-    fn send_values(&mut self, runtime: &mut Runtime, host: &mut HostState, running: &RunningPhase<'_>) {
+    fn send_values(&mut self, runtime: &mut Runtime, host: &mut HostState, plan: &IterationPlan) {
         let (round, has_restarted, node) =
-            (self.round, self.has_restarted(host, running.plan), runtime.environment.node);
+            (self.round, self.has_restarted(host, plan), runtime.environment.node);
         let UnitKey { is_binding, stage_index, number } = self.key;
         let inbox = &mut host.inboxes[usize::from(is_binding)];
         for peer in &mut self.peers {
@@ -271,7 +268,7 @@ impl Unit {
                 .published
                 .get(&Some(peer.unit))
                 .or(self.published.get(&None))
-                .filter(|_| (running.is_released || peer.routed.is_none()) && core::mem::take(&mut peer.is_send_due))
+                .filter(|_| core::mem::take(&mut peer.is_send_due))
             {
                 host.version.sequence += 1;
                 let (version, payload) = (host.version, payload.clone());
@@ -353,7 +350,7 @@ impl Unit {
             self.start_phase(&runtime.environment, running);
         }
         let is_converged = self.update_iteration(runtime, host, running);
-        self.send_values(runtime, host, running);
+        self.send_values(runtime, host, running.plan);
         // An iteration without updates waits for a unit that has failed, and only a check moves that unit.
         // The values of a moved unit are routed, and only their repetition finds a relay that alters them.
         let timeout_count = if running.plan.moves.is_empty() { 1 } else { 2 };

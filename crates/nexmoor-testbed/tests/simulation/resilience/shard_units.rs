@@ -1,11 +1,11 @@
 //! Jacobi with a unit for each shard, and the rounds that are decided while an iteration runs.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::manifest::Setting;
-use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::wire::{Item, OutcomePiece, RequestBody};
 use nexmoor_core::{Answer, NodeId, Reason};
 use nexmoor_testbed::check::{CheckOptions, check_history};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
@@ -14,7 +14,7 @@ use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{GROUNDWATER, SHARE, generate_with, get_answer, has_binding_answers};
-use crate::schedules::{SETTLE_S, drop_items, inject_fault};
+use crate::schedules::{SETTLE_S, drop_items, inject_fault, observe_items};
 
 const WINDOW_S: f64 = 5.0;
 
@@ -108,6 +108,26 @@ fn the_shards_solve_each_step_of_a_transient_aquifer() {
 }
 
 #[test]
+fn only_signatures_follow_a_predicted_outcome() {
+    let scenario = create_scenario(200, "shard");
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(WINDOW_S);
+    // For each piece of an outcome with an iterated result: whether it has the outcome, and the signatures.
+    let kinds = Arc::new(Mutex::new(BTreeSet::new()));
+    let shared = kinds.clone();
+    observe_items(&mut simulation, move |item| {
+        if let Item::OutcomePiece(OutcomePiece { outcome, signatures, .. }) = item {
+            let progress = outcome.as_ref().map(|outcome| outcome.progress).or(signatures.as_ref().map(|(progress, _)| *progress));
+            if progress.is_some_and(|progress| progress.phase_result_count == 1) {
+                shared.lock().unwrap().insert((outcome.is_some(), signatures.is_some()));
+            }
+        }
+    });
+    assert_eq!(assert_settled(&scenario, &mut simulation, None), "block_jacobi");
+    assert!(kinds.lock().unwrap().is_superset(&[(true, false), (false, true)].into()), "{kinds:?}");
+}
+
+#[test]
 fn the_round_settles_if_a_host_dies_or_restarts() {
     let scenario = create_scenario(100, "shard");
     for (kind, duration_s) in [(FaultKind::Crash, Fault::NEVER_S), (FaultKind::WipeDisk, 0.1)] {
@@ -136,7 +156,8 @@ fn an_iteration_holds_back_neither_the_allocation_nor_a_later_round() {
         let scenario = create_scenario(node_count, unit);
         let mut simulation = Simulation::new(&scenario, 1).unwrap();
         let [is_released, is_requested] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
-        let shared = (is_released.clone(), is_requested.clone());
+        let fetch_count = Arc::new(AtomicUsize::new(0));
+        let shared = (is_released.clone(), is_requested.clone(), fetch_count.clone());
         let iterated_phases = Mutex::new(BTreeSet::new());
         drop_items(&mut simulation, move |item| match item {
             Item::Commit(signed) => {
@@ -149,6 +170,10 @@ fn an_iteration_holds_back_neither_the_allocation_nor_a_later_round() {
                     matches!(&signed.content.body, RequestBody::Conclude { phase, .. } if is_iterated(phase));
                 shared.1.fetch_or(is_conclusion, Ordering::Relaxed);
                 is_conclusion && !shared.0.load(Ordering::Relaxed)
+            }
+            Item::FetchOutcome { .. } => {
+                shared.2.fetch_add(1, Ordering::Relaxed);
+                false
             }
             _ => false,
         });
@@ -173,5 +198,6 @@ fn an_iteration_holds_back_neither_the_allocation_nor_a_later_round() {
         is_released.store(true, Ordering::Relaxed);
         assert_eq!(assert_settled(&scenario, &mut simulation, None), method);
         assert!(simulation.is_mesh_settled(), "unit {unit}");
+        assert!(fetch_count.load(Ordering::Relaxed) < node_count, "unit {unit}: {fetch_count:?} frames with a fetch");
     }
 }
