@@ -70,7 +70,7 @@ The [manual](../README.md#documentation) describes the present.
 | How are error bounds proven? | [reducer-error-bounds](decisions/reducer-error-bounds.md) |
 | How does an iteration get a label? | [processor-trait](decisions/processor-trait.md) |
 | How are iterations tuned and predicted? | [neighbor-iterations](decisions/neighbor-iterations.md), [iteration-forecast](decisions/iteration-forecast.md) |
-| How is a linear system solved? | [direct-solver](decisions/direct-solver.md), [jacobi](decisions/jacobi.md), [block-jacobi](decisions/block-jacobi.md) |
+| How is a linear system solved? | [direct-solver](decisions/direct-solver.md), [jacobi](decisions/jacobi.md), [block-jacobi](decisions/block-jacobi.md), [jacobi-round](decisions/jacobi-round.md) |
 | Which solver is the default? | [linear-auto](decisions/linear-auto.md) |
 | When is a matrix singular? | [singular-within-precision](decisions/singular-within-precision.md) |
 | Where is the state between cycles? | [state-between-cycles](decisions/state-between-cycles.md) |

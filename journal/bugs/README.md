@@ -391,13 +391,13 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
 - [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
 - [one_message_stops_rounds](rounds/one_message_stops_rounds.md): One message of 4 kB stopped all rounds for over 200 s
-- [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site (**open**)
+- [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site
 - [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
 - [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
 - [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
-- [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device (**open**)
+- [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
 - [restarting_leader_stops_rounds](rounds/restarting_leader_stops_rounds.md): A leader in a crash loop stopped the rounds
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
@@ -426,17 +426,17 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [K-D5](solvers/K-D5.md): Corrupt firmware cost per-device Jacobi its cycles (**open**)
 - [K-D6](solvers/K-D6.md): One corrupt device keeps a neighbor iteration partial (**open**)
 - [K-D7](solvers/K-D7.md): Jacobi ended as not converged at the smallest values
-- [K-E12](solvers/K-E12.md): Partly open: a crash during a binding Jacobi iteration holds newer inputs back
+- [K-E12](solvers/K-E12.md): A crash during a binding Jacobi iteration holds newer inputs back
 - [K-E18](solvers/K-E18.md): Open: neighbor iterations miss the deadline (**open**)
-- [K-E4](solvers/K-E4.md): Open: Jacobi misses the 30 s deadline (**open**)
-- [K-G6](solvers/K-G6.md): Per-device Jacobi was exempt from the checks of three firmware modes (**open**)
+- [K-E4](solvers/K-E4.md): Jacobi misses the 30 s deadline
+- [K-G6](solvers/K-G6.md): Per-device Jacobi was exempt from the checks of three firmware modes
 - [auto_jacobi_short_period](solvers/auto_jacobi_short_period.md): `auto` selected Jacobi although the period was shorter than the iteration
-- [binding_heads_not_refetched](solvers/binding_heads_not_refetched.md): The binding heads are not fetched from a site that boots late (**open**)
-- [binding_iteration_lost](solvers/binding_iteration_lost.md): The binding heads of an iteration were lost in a power failure (partly fixed) (**open**)
+- [binding_heads_not_refetched](solvers/binding_heads_not_refetched.md): The binding heads are not fetched from a site that boots late
+- [binding_iteration_lost](solvers/binding_iteration_lost.md): The binding heads of an iteration were lost in a power failure
 - [block_jacobi_never_falls_back](solvers/block_jacobi_never_falls_back.md): Block Jacobi outlasted the cycle
 - [coupled_error_is_lost](solvers/coupled_error_is_lost.md): The error of a coupled processor was lost
 - [custom_allocation_ignores_caps](solvers/custom_allocation_ignores_caps.md): An allocation with a custom cost ignored caps.csv
-- [empty_root_disks_lose_binding_heads](solvers/empty_root_disks_lose_binding_heads.md): Empty disks in a root cost a cycle's binding heads (fixed) (**open**)
+- [empty_root_disks_lose_binding_heads](solvers/empty_root_disks_lose_binding_heads.md): Empty disks in a root cost a cycle's binding heads (fixed)
 - [fixed_head_penalty_row](solvers/fixed_head_penalty_row.md): A penalty row kept every head partial
 - [gossip_mean_with_downstream_stage](solvers/gossip_mean_with_downstream_stage.md): A gossip mean that nearly cancels was late if another stage read it
 - [gradient_tracking_single_device](solvers/gradient_tracking_single_device.md): Gradient tracking never moved on a single device
@@ -444,16 +444,16 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
 - [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)
 - [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled (**open**)
-- [iterations_on_slow_radio](solvers/iterations_on_slow_radio.md): Open: restarts during an iteration at 50 kbit/s delay the heads by minutes (**open**)
+- [iterations_on_slow_radio](solvers/iterations_on_slow_radio.md): Restarts during an iteration at 50 kbit/s delay the heads by minutes
 - [jacobi_blocks_downstream](solvers/jacobi_blocks_downstream.md): A stage that reads a Jacobi solve never settled
-- [jacobi_restart_loses_binding](solvers/jacobi_restart_loses_binding.md): Restarted signers lost the binding round of a Jacobi solve (**open**)
+- [jacobi_restart_loses_binding](solvers/jacobi_restart_loses_binding.md): Restarted signers lost the binding round of a Jacobi solve
 - [jacobi_single_attempt](solvers/jacobi_single_attempt.md): Jacobi gave up after one attempt
 - [least_squares_false_infeasible](solvers/least_squares_false_infeasible.md): Least squares called independent features dependent
 - [oversized_summary_stall](solvers/oversized_summary_stall.md): Large statistics stopped the log
 - [power_method_pause_not_converged](solvers/power_method_pause_not_converged.md): The power method does not converge after one pause
 - [reducer_context_is_empty](solvers/reducer_context_is_empty.md): A reducer's map saw an empty context
 - [reducer_nan_term_dropped](solvers/reducer_nan_term_dropped.md): A reducer's NaN term was dropped
-- [root_below_iteration_quorum](solvers/root_below_iteration_quorum.md): A root with five live members lost the binding heads of an iteration (**open**)
+- [root_below_iteration_quorum](solvers/root_below_iteration_quorum.md): A root with five live members lost the binding heads of an iteration
 - [scaled_rows_called_singular](solvers/scaled_rows_called_singular.md): A matrix with rows of very different scales was called singular
 - [small_coefficient_partial](solvers/small_coefficient_partial.md): One tiny feature keeps a whole `admm` stage partial (**open**)
 - [small_element_error](solvers/small_element_error.md): A small element of any stage missed its bound

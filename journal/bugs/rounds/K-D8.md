@@ -21,7 +21,7 @@ A member queues one request for each proposer, and answers one before it starts 
   Root members could ask those regions themselves before they endorse. We did not build that: it delays the round after every real loss of a region, and the proposer does not need the claim.
   A site also certifies the summary of a roll call that it has not run, so that a late region can be carried, and a round of such summaries has no quorum. `known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh` shows that. A fix must cover both.
 - A member signs one conclusion of an iteration. A proposer that reaches a blocking minority first, with a second valid aggregate, keeps the binding heads partial.
-  `known_issue_a_corrupt_root_member_splits_the_votes_on_an_iteration` shows that. It certifies the second aggregate with the site's keys, and delays the leader's request.
+  `a_corrupt_root_member_does_not_split_the_votes_on_an_iteration` shows that. It certifies the second aggregate with the site's keys, and delays the leader's request.
 
 Three fixes of the split were weighed, and none was built:
 
@@ -36,3 +36,5 @@ A first proposer that sent no request to conclude or release cost at most 13 s.
 ## Cost
 
 A stand-in whose query differs waits for the signatures on its predecessor's summary.
+
+**Since then,** a member now signs an iteration's result only for the leading proposer, until the iteration is overdue ([jacobi-round](../../decisions/jacobi-round.md)).

@@ -17,6 +17,8 @@ Open. Found by a model tester on real agents, as a regression of 4dfae92, which 
 
 None reaches the control with five off. The second and fourth attempts together took 22 to 30 s. They were not kept: a device would treat its latest outcome as complete without the heads, as in [another open bug](../solvers/binding_heads_not_refetched.md). The third and fourth were not tried together.
 
-**Test.** `known_issue_the_allocation_returns_in_time_after_a_power_failure_without_the_collecting_site` is expected to fail.
+**Test.** `the_allocation_returns_in_time_after_a_power_failure_without_the_collecting_site` is expected to fail.
 
 **Why that commit stays.** Without it, every power failure loses the binding heads of an iteration. This delay also needs the loss of a site.
+
+**Since then,** the leader of each other storing site now keeps a copy of the iteration's values ([jacobi-round](../../decisions/jacobi-round.md)).

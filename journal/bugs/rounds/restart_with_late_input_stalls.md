@@ -14,4 +14,6 @@ Found by a model tester. With `method = "jacobi"`, the restarted device got its 
 
 ## Still open
 
-The boot still waits if its own round needs a new basis: the restarted device has a new input itself or was absent, or a parameter has changed. See `known_issue_its_own_late_input_keeps_a_restarted_host_from_its_binding_allocation`.
+The boot still waits if its own round needs a new basis: the restarted device has a new input itself or was absent, or a parameter has changed. See `its_own_late_input_does_not_keep_a_restarted_host_from_its_binding_allocation`.
+
+**Since then,** the binding iteration now goes on beside later rounds, so no decision waits for it ([jacobi-round](../../decisions/jacobi-round.md)).

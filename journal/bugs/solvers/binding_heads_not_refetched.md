@@ -6,4 +6,6 @@ Open. Found by a model tester on 30 real agents. After a binding iteration and o
 
 **No fix was tried.** If such an outcome counted as lacking, every device would fetch for the rest of the cycle whenever the details are lost for good. The site that returns would have to announce its outcome instead.
 
-**Test.** `known_issue_the_binding_heads_return_with_a_collecting_site_that_boots_late` is expected to fail.
+**Test.** `the_binding_heads_return_with_a_collecting_site_that_boots_late` is expected to fail.
+
+**Since then,** the leader of each other storing site now keeps a copy of the iteration's values ([jacobi-round](../../decisions/jacobi-round.md)).

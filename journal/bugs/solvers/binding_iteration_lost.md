@@ -1,4 +1,4 @@
-# The binding heads of an iteration were lost in a power failure (partly fixed)
+# The binding heads of an iteration were lost in a power failure
 
 The [fault search](../../decisions/fault-search.md) found it in 27 of 3,000 seeds, once it required every binding answer. The binding mean and allocation returned, and the heads stayed `in_progress` until the cycle ended.
 
@@ -16,4 +16,6 @@ After a restart of all of 16 running agents, none had its heads within 39 s befo
 ## Still open
 
 An iteration that has not finished can still be lost: 8 of 1,000 seeds. In three of the four that we traced, the proposer restarted, and the round for the boots had a new basis. Hosts iterate only for the latest basis. In the fourth, a wiped disk left a root of three without its quorum.
-Hosts could return to the binding round later, but its values would then follow those of a later round, against the order of versions. That was not built (`known_issue_a_new_input_during_a_power_failure_ends_the_binding_iteration`).
+Hosts could return to the binding round later, but its values would then follow those of a later round, against the order of versions. That was not built (`the_binding_iteration_outlives_a_power_failure_with_a_new_input`).
+
+**Since then,** the binding iteration now goes on beside later rounds, so no decision waits for it ([jacobi-round](../../decisions/jacobi-round.md)).

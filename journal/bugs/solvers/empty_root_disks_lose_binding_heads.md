@@ -10,7 +10,9 @@ Found by a model tester on 24 real agents with `jacobi`. Three members of the fi
 
 **Cost.** A signer that lacks the decision fetches it first.
 
-**Still open.** Three disks that fill up unnoticed in the window have the same effect, as has any loss of the root's quorum after the proposal. `known_issue_full_disks_in_a_root_end_the_binding_iteration` is expected to fail. No fix was tried.
+**Still open.** Three disks that fill up unnoticed in the window have the same effect, as has any loss of the root's quorum after the proposal. `the_binding_iteration_outlives_full_disks_in_its_root` is expected to fail. No fix was tried.
 
 **Second reading.** A model found that a confirmed member also signed after its council was abandoned. It no longer does; that condition has no test.
 `a_site_signs_the_aggregate_of_an_iteration_only_with_the_decision` fails without the sites' check of the decision.
+
+**Since then,** the council now concludes an iteration, in place of a root ([jacobi-round](../../decisions/jacobi-round.md)).

@@ -20,3 +20,5 @@ With `cell_size = 2`, they stayed `in_progress` with and without it, while the a
 ## Still open
 
 The boots [still wait](../rounds/restart_with_late_input_stalls.md#still-open) until the iteration ends. In those scripts, the restarted devices had all binding answers after 52 to 181 s, and in four runs not within 250 s. Those four were not traced.
+
+**Since then,** the binding iteration now goes on beside later rounds, so no decision waits for it, and the empty commits are gone ([jacobi-round](../../decisions/jacobi-round.md)).

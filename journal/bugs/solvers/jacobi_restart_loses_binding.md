@@ -29,9 +29,11 @@ The binding allocation misses the 30 s if the whole site has just been lost. The
 
 | fault | time | test |
 | --- | --- | --- |
-| The members die as the device restarts. | 32.6 s on seed 1; 28.5 to 34.8 s on seeds 1 to 8, of which 6 are late | `known_issue_a_device_that_restarts_as_its_whole_site_dies_gets_its_allocation_late` |
-| All members lose their disks. | 30 to 45 s | `known_issue_the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site` |
+| The members die as the device restarts. | 32.6 s on seed 1; 28.5 to 34.8 s on seeds 1 to 8, of which 6 are late | `a_device_that_restarts_as_its_whole_site_dies_gets_its_binding_answers` |
+| All members lose their disks. | 30 to 45 s | `an_iteration_outlives_the_disks_of_its_whole_site` |
 
 ## Cost
 
 After a whole site has died or lost its disks, a restarted device gets the binding allocation, but the iteration's values only from the next round. Its binding answer for that stage is `no_round`.
+
+**Since then,** the leader of each other storing site now keeps a copy of the iteration's values ([jacobi-round](../../decisions/jacobi-round.md)).

@@ -12,5 +12,7 @@ Found by a model tester. Three followers of the first root of 30 idle devices di
 
 ## Still open
 
-If the members die after they have answered the roll call, the decided basis names their root, and no other may conclude its iteration. That cycle has no binding heads (`known_issue_a_root_that_loses_its_quorum_ends_the_binding_iteration`).
-The latest heads were still partial after 100 s in both of the tester's runs (`known_issue_a_root_that_loses_its_quorum_delays_the_latest_heads`). That was not traced. By the code, a new basis waits until the binding iteration has stalled, and only a roll call lists the dead members as absent. No fix was tried.
+If the members die after they have answered the roll call, the decided basis names their root, and no other may conclude its iteration. That cycle has no binding heads (`the_binding_iteration_outlives_the_quorum_of_its_root`).
+The latest heads were still partial after 100 s in both of the tester's runs (`a_root_that_loses_its_quorum_does_not_hold_back_the_latest_heads`). That was not traced. By the code, a new basis waits until the binding iteration has stalled, and only a roll call lists the dead members as absent. No fix was tried.
+
+**Since then,** the council now concludes an iteration, in place of a root ([jacobi-round](../../decisions/jacobi-round.md)).
