@@ -98,6 +98,13 @@ impl Evaluator {
             .unwrap_or_default()
     }
 
+    /// Returns whether a running iteration has a unit for each device. Only one round at a time runs those, since each takes the
+    /// whole radio, and the later one then starts from the result of the earlier.
+    pub fn has_device_units(&self) -> bool {
+        let mut plans = self.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+        plans.any(|plan| plan.placement.is_per_device())
+    }
+
     /// Returns whether every running phase has an iteration, for which no other stage's answer waits.
     pub fn is_releasable(&self) -> bool {
         self.list_phases().all(|(_, phase)| phase.query.iteration.is_some())

@@ -33,7 +33,7 @@ fn create_scenario_with(
     placement: Placement,
     seed: u64,
 ) -> (Scenario, Vec<NodeId>) {
-    let overrides = [("groundwater.method", method)];
+    let overrides = [("groundwater.method", method), ("groundwater.unit", "device")];
     let options = GenerateOptions {
         cycle_count: CYCLE_COUNT,
         cycle_duration_s: CYCLE_DURATION_S,

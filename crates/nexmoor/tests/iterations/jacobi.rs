@@ -9,6 +9,8 @@ use crate::*;
 const GROUNDWATER: usize = 2;
 const DEVICE_COUNT: u32 = 40;
 const WINDOW_END_S: f64 = 20.0;
+/// A deadline, and the method that settles a round whose first check fails.
+const RETRY_CASES: [(&str, &str); 2] = [("30s", "direct"), ("120s", "jacobi")];
 
 fn generate_valley(method: &str, deadline: &str, cycle_count: usize) -> Scenario {
     let overrides =
@@ -128,19 +130,23 @@ fn a_device_that_fails_while_it_iterates_costs_time_only() {
 }
 
 #[test]
-fn the_rows_of_a_biased_device_that_passes_every_self_test_move() {
-    let scenario = generate_valley("jacobi", "30s", 1);
-    let (corrupt, observer) = select_devices(&scenario);
-    let answer = assert_solved(&scenario, &mut start_with_bias(&scenario, 1, corrupt), observer, "jacobi");
-    assert!(answer.excluded.is_empty() && answer.absent.is_empty(), "{answer:?}");
+fn the_rows_of_a_biased_device_that_passes_every_self_test_move_if_the_deadline_allows() {
+    for (deadline, method) in RETRY_CASES {
+        let scenario = generate_valley("jacobi", deadline, 1);
+        let (corrupt, observer) = select_devices(&scenario);
+        let answer = assert_solved(&scenario, &mut start_with_bias(&scenario, 1, corrupt), observer, method);
+        assert!(answer.excluded.is_empty() && answer.absent.is_empty(), "{answer:?}");
+    }
 }
 
 #[test]
 fn another_replica_fetches_the_commits_when_the_leader_fails() {
-    let scenario = generate_valley("jacobi", "30s", 1);
-    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
-    let replicas = &mesh.get_first_configuration().regions[0].0[0].members;
-    let crash_s = find_iteration_start(&scenario, replicas[0].0) + 4.0;
-    let scenario = scenario.add_fault(FaultKind::Crash, [replicas[0].0], crash_s, Fault::NEVER_S);
-    assert_solved(&scenario, &mut Simulation::new(&scenario, 1).unwrap(), replicas[1].0, "jacobi");
+    for (deadline, method) in RETRY_CASES {
+        let scenario = generate_valley("jacobi", deadline, 1);
+        let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+        let replicas = &mesh.get_first_configuration().regions[0].0[0].members;
+        let crash_s = find_iteration_start(&scenario, replicas[0].0) + 4.0;
+        let scenario = scenario.add_fault(FaultKind::Crash, [replicas[0].0], crash_s, Fault::NEVER_S);
+        assert_solved(&scenario, &mut Simulation::new(&scenario, 1).unwrap(), replicas[1].0, method);
+    }
 }

@@ -1,7 +1,8 @@
 //! Runs the iterations that this device hosts, on the freshest value of each peer.
 //!
 //! An iteration belongs to its input snapshot. A later snapshot ends it, unless it is the binding one of the current cycle.
-//! So a device runs the units of at most two rounds, and no decision has to wait for an iteration.
+//! So a device runs the units of at most two rounds, and no decision has to wait for an iteration. Units of single devices
+//! run for the binding round first.
 
 mod inbox;
 mod placement;
@@ -268,7 +269,12 @@ impl Hosting {
         let mut previous = core::mem::take(&mut self.hosted);
         (self.state.version.incarnation, self.state.first_own_round) =
             (crate::Version::compute_incarnation(confirmed_round), confirmed_round);
-        for view in outcomes.get_latest().into_iter().chain(outcomes.get_binding(runtime)) {
+        let is_occupied = outcomes.poll_binding_iteration(runtime).is_some_and(|view| view.evaluator.has_device_units());
+        let has_turn = |evaluator: &Evaluator| {
+            !is_occupied || evaluator.header.binding_cycle.is_some() || !evaluator.has_device_units()
+        };
+        let views = outcomes.get_latest().into_iter().chain(outcomes.get_binding(runtime));
+        for view in views.filter(|view| has_turn(&view.evaluator)) {
             let source = (&view.evaluator, runtime.environment.mesh.get_cell(runtime.environment.node));
             self.advance_zone(runtime, &mut previous, source, false, |environment, stage_index, nodes| {
                 nodes.iter().map(|node| view.build_member(environment, stage_index, *node)).collect()
@@ -278,6 +284,7 @@ impl Hosting {
             (runtime.get_latest_proposal().round, runtime.environment.get_cycle_position().cycle);
         for computation in computations.list_mut().filter(|computation| {
             computation.decision.is_some()
+                && has_turn(&computation.evaluator)
                 && (computation.proposal.round == latest_round
                     || computation.snapshot.header.binding_cycle == Some(cycle))
                 && computation.evaluator.list_phases().any(|(_, phase)| phase.query.iteration.is_some())

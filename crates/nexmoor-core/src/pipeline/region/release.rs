@@ -113,10 +113,8 @@ fn poll_due_release(environment: &mut Environment, computation: &Computation, re
         return is_releasable && environment.mesh.get_region_shards(region).len() > 1;
     }
     let deadline = computation.last_progress + environment.timing.get_phase_timeout();
-    let mut plans =
-        computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
     is_releasable
-        || plans.any(|plan| plan.placement.is_per_device())
+        || computation.evaluator.has_device_units()
         || environment.poll_deadline(Timer::PartialRelease, deadline)
 }
 

@@ -68,7 +68,7 @@ fn start_iteration(seed: u64) -> Simulation {
         corrupt_fraction: Some(0.0),
         ..GenerateOptions::new(Kind::Calm, 36, 1)
     };
-    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let scenario = generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]);
     let mut simulation = Simulation::new(&scenario, seed).unwrap();
     let is_iterating = |mesh: &Simulation, node: NodeId| {
         get_binding_answer(mesh, node, GROUNDWATER)
@@ -260,7 +260,7 @@ fn the_binding_iteration_resumes_after_a_power_failure() {
     assert_binding_answers(&mut simulation, &nodes);
 }
 
-/// The boot of device 0 needs a new input snapshot, so the hosts iterate for two rounds.
+/// The boot of device 0 needs a new input snapshot, which must not end the binding iteration.
 #[test]
 fn the_binding_iteration_outlives_a_power_failure_with_a_new_input() {
     let mut simulation = start_iterating_mesh();
