@@ -101,8 +101,23 @@ fn compute_error(actual: &[f64], expected: &[Vec<f64>], index: u32) -> f64 {
 #[track_caller]
 fn assert_settles(simulation: &mut Simulation, expected: &[Vec<f64>]) {
     wait_for_reason(simulation, None);
+    assert_accurate(|index| get_answer(simulation, index, 0), expected);
+}
+
+/// As [`assert_settles`] for the binding round, whose iteration may leave no airtime for that of a later round.
+#[track_caller]
+fn assert_binding_round_settles(simulation: &mut Simulation, expected: &[Vec<f64>]) {
+    fn find_answer(simulation: &Simulation, index: u32) -> Option<&Answer> {
+        simulation.get_agent(NodeId(index))?.get_binding_answers().first().filter(|answer| answer.reason.is_none())
+    }
+    assert!(simulation.wait_until(290.0, |mesh| (0..NODE_COUNT).all(|index| find_answer(mesh, index).is_some())));
+    assert_accurate(|index| find_answer(simulation, index).unwrap(), expected);
+}
+
+#[track_caller]
+fn assert_accurate<'a>(get_answer: impl Fn(u32) -> &'a Answer, expected: &[Vec<f64>]) {
     for index in 0..NODE_COUNT {
-        let answer = get_answer(simulation, index, 0);
+        let answer = get_answer(index);
         let (error, bound) =
             (compute_error(answer.value.as_ref().unwrap(), expected, index), answer.error_bound.unwrap());
         assert!(error <= bound + 1e-13 && bound <= 1e-6, "device {index} has error {error:e}: {answer:?}");

@@ -82,7 +82,7 @@ fn cola_finds_a_sparse_optimum_through_restarts() {
     );
     let settings =
         format!("processor = 'cola'\ncolumn = ['a', 'b']\ntarget = [3, 4]\nridge = {ridge}\nlasso = {lasso}");
-    assert_settles(&mut start_with_restarts(&settings, 1), &elements);
+    crate::assert_binding_round_settles(&mut start_with_restarts(&settings, 1), &elements);
 }
 
 #[test]
