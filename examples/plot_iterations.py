@@ -63,16 +63,26 @@ def read_lines(path: Path) -> list[dict]:
 
 def write_scenario(nexmoor: str, directory: Path, condition: Condition) -> None:
     options = ["--nodes", str(DEVICE_COUNT), "--cycles", "1", "--loss", str(condition.loss)]
-    subprocess.run([nexmoor, "generate", "calm", "--out", directory, *options], check=True, capture_output=True)
+    subprocess.run(
+        [nexmoor, "generate", "calm", "--out", directory, *options], check=True, capture_output=True
+    )
     # This firmware passes the self-tests, so only the check can find it.
     parameters = {"mode": "oscillating_host", "relative_amplitude": 0.01}
-    fault = {"at_s": 0, "until_s": 300, "kind": "corrupt_firmware", "nodes": [CORRUPT_INDEX], "params": parameters}
+    fault = {
+        "at_s": 0,
+        "until_s": 300,
+        "kind": "corrupt_firmware",
+        "nodes": [CORRUPT_INDEX],
+        "params": parameters,
+    }
     (directory / "faults.json").write_text(json.dumps([fault] if condition.has_corrupt_device else []))
 
 
 def run_simulation(nexmoor: str, method: Method, condition: Condition) -> Run:
     with tempfile.TemporaryDirectory() as temporary_directory:
-        scenario, trace, history = (Path(temporary_directory) / name for name in ["scenario", "trace", "history"])
+        scenario, trace, history = (
+            Path(temporary_directory) / name for name in ["scenario", "trace", "history"]
+        )
         write_scenario(nexmoor, scenario, condition)
         settings = [part for setting in method.settings for part in ["--set", setting]]
         outputs = ["--trace-iterations", trace, "--history", history]
@@ -85,7 +95,8 @@ def run_simulation(nexmoor: str, method: Method, condition: Condition) -> Run:
         settled = {
             str(event["node"]): event
             for event in reversed(read_lines(history))
-            if (event.get("stage"), event.get("label"), event.get("binding_cycle")) == (method.stage, "settled", 0)
+            if (event.get("stage"), event.get("label"), event.get("binding_cycle"))
+            == (method.stage, "settled", 0)
         }
         return Run(iterates, settled)
 
@@ -115,15 +126,17 @@ def describe_outcome(run: Run) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("output_file", type=Path)
     parser.add_argument("--nexmoor", default="nexmoor", help="the binary")
     arguments = parser.parse_args()
     figure = Figure(figsize=(10, 6.5), layout="constrained")
     columns = figure.subplots(2, len(METHODS), sharex="col", sharey=True).T
-    for method, (residual_axes, error_axes) in zip(METHODS, columns):
+    for method, (residual_axes, error_axes) in zip(METHODS, columns, strict=True):
         runs = [run_simulation(arguments.nexmoor, method, condition) for condition in CONDITIONS]
-        for condition, run in zip(CONDITIONS, runs):
+        for condition, run in zip(CONDITIONS, runs, strict=True):
             times_s, residuals, errors = compute_curves(run, runs[0].settled)
             residual_axes.semilogy(times_s, residuals, color=condition.color, label=condition.label)
             error_axes.semilogy(times_s, errors, color=condition.color, label=describe_outcome(run))
@@ -136,10 +149,14 @@ def main() -> None:
     columns[0][1].set_ylabel("largest distance from the answer")
     for axes in figure.axes:
         axes.grid(alpha=0.3)
-    figure.legend(handles=columns[0][0].get_lines(), loc="outside lower center", ncols=len(CONDITIONS), frameon=False)
+    figure.legend(
+        handles=columns[0][0].get_lines(), loc="outside lower center", ncols=len(CONDITIONS), frameon=False
+    )
     # A fixed salt and no date make equal runs give equal files.
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "nexmoor"}):
-        figure.savefig(arguments.output_file, metadata={"Date": None} if arguments.output_file.suffix == ".svg" else None)
+        figure.savefig(
+            arguments.output_file, metadata={"Date": None} if arguments.output_file.suffix == ".svg" else None
+        )
 
 
 if __name__ == "__main__":

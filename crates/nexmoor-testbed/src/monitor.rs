@@ -315,8 +315,14 @@ impl Iteration for MonitoredIteration {
         let changes = values.iter().zip(previous).map(|(value, previous)| (value - previous).abs());
         let residual = changes.reduce(f64::max).filter(|_| *count > 0);
         *count += 1;
-        let sample =
-            IterateSample { stage_index: self.stage_index, is_binding: self.is_binding, unit: self.unit, count: *count, residual, values };
+        let sample = IterateSample {
+            stage_index: self.stage_index,
+            is_binding: self.is_binding,
+            unit: self.unit,
+            count: *count,
+            residual,
+            values,
+        };
         self.monitor.lock_observations().iterates.push(sample);
         update
     }

@@ -283,7 +283,17 @@ fn the_prediction_and_its_warnings_include_an_iterative_solve() {
     let plan_method = |method: &str| {
         let method = format!("groundwater.method={method}");
         project
-            .run_plan(&["--dry-run", "--set", "period=10s", "--set", "input_window=2s", "--set", &method, "--set", "groundwater.unit=device"])
+            .run_plan(&[
+                "--dry-run",
+                "--set",
+                "period=10s",
+                "--set",
+                "input_window=2s",
+                "--set",
+                &method,
+                "--set",
+                "groundwater.unit=device",
+            ])
             .unwrap()
     };
     let direct = plan_method("direct");

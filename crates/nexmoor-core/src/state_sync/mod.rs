@@ -42,10 +42,12 @@ impl Fetch {
             for holder in self.holders {
                 holders.extend((holder != environment.node && !holders.contains(&holder)).then_some(holder));
             }
-            let is_long = self
-                .dependencies
-                .iter()
-                .any(|dependency| matches!(dependency, Dependency::Table(_) | Dependency::TableDelta(..) | Dependency::Details(..)));
+            let is_long = self.dependencies.iter().any(|dependency| {
+                matches!(
+                    dependency,
+                    Dependency::Table(_) | Dependency::TableDelta(..) | Dependency::Details(..)
+                )
+            });
             OutboundRequest {
                 data: self.data,
                 policy: RetryPolicy {

@@ -153,7 +153,8 @@ fn the_computing_sites_hold_a_round_that_a_restart_follows() {
 #[test]
 fn records_a_round_whose_basis_a_later_decision_keeps_during_an_iteration() {
     let options = GenerateOptions { delay_ms: Some(20.0), ..build_options(36, 1) };
-    let overrides = vec![("groundwater.method".into(), "jacobi".into()), ("groundwater.unit".into(), "device".into())];
+    let overrides =
+        vec![("groundwater.method".into(), "jacobi".into()), ("groundwater.unit".into(), "device".into())];
     let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     let planned = simulation.get_mesh().get_first_configuration().clone();
@@ -179,7 +180,8 @@ fn records_a_round_whose_basis_a_later_decision_keeps_during_an_iteration() {
 
 #[test]
 fn records_the_allocation_of_a_round_that_is_replaced_during_an_iteration() {
-    let overrides = vec![("groundwater.method".into(), "jacobi".into()), ("groundwater.unit".into(), "device".into())];
+    let overrides =
+        vec![("groundwater.method".into(), "jacobi".into()), ("groundwater.unit".into(), "device".into())];
     let options = GenerateOptions { delay_ms: Some(300.0), overrides, ..build_options(36, 1) };
     let scenario =
         generate_scenario(&GenerateOptions { cycle_duration_s: 90.0, input_window_s: 5.0, ..options })

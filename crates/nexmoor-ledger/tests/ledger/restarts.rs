@@ -37,7 +37,8 @@ fn record_complete_ledger(
 
 /// Returns a scenario with 60 s cycles, and the time at which its last device has the first allocation, during the iteration.
 fn build_iterating_scenario() -> (Scenario, f64) {
-    let overrides = vec![("groundwater.method".into(), "jacobi".into()), ("groundwater.unit".into(), "device".into())];
+    let overrides =
+        vec![("groundwater.method".into(), "jacobi".into()), ("groundwater.unit".into(), "device".into())];
     let options = GenerateOptions { cycle_duration_s: 60.0, input_window_s: 2.0, ..build_options(12, 3) };
     let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
     let offer_s = (0..12).map(|index| find_offer_time_s(&scenario, NodeId(index))).fold(0.0, f64::max);
@@ -167,7 +168,11 @@ fn a_provisional_copy_in_the_ledger_is_replaced_once_another_holder_is_reachable
 /// One region's holders have the iteration's phase result, and no holder of another region has its details.
 #[test]
 fn a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation() {
-    let overrides = vec![("groundwater.method".into(), "jacobi".into()), ("groundwater.unit".into(), "device".into()), ("region_size".into(), "12".into())];
+    let overrides = vec![
+        ("groundwater.method".into(), "jacobi".into()),
+        ("groundwater.unit".into(), "device".into()),
+        ("region_size".into(), "12".into()),
+    ];
     let options = GenerateOptions { cycle_duration_s: 60.0, input_window_s: 2.0, ..build_options(36, 3) };
     let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
     let mut simulation = Simulation::new(&scenario, 1).unwrap();

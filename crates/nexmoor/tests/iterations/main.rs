@@ -108,9 +108,15 @@ fn assert_settles(simulation: &mut Simulation, expected: &[Vec<f64>]) {
 #[track_caller]
 fn assert_binding_round_settles(simulation: &mut Simulation, expected: &[Vec<f64>]) {
     fn find_answer(simulation: &Simulation, index: u32) -> Option<&Answer> {
-        simulation.get_agent(NodeId(index))?.get_binding_answers().first().filter(|answer| answer.reason.is_none())
+        simulation
+            .get_agent(NodeId(index))?
+            .get_binding_answers()
+            .first()
+            .filter(|answer| answer.reason.is_none())
     }
-    assert!(simulation.wait_until(290.0, |mesh| (0..NODE_COUNT).all(|index| find_answer(mesh, index).is_some())));
+    assert!(
+        simulation.wait_until(290.0, |mesh| (0..NODE_COUNT).all(|index| find_answer(mesh, index).is_some()))
+    );
     assert_accurate(|index| find_answer(simulation, index).unwrap(), expected);
 }
 

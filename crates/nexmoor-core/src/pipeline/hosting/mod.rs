@@ -252,7 +252,8 @@ impl Hosting {
             let mut unit = previous.units.remove(&key).filter(|_| !is_new).unwrap_or_else(start_unit);
             let (configuration, find_host) =
                 (&runtime.get_configuration(), &|unit| held.find_host(&mesh, unit));
-             let running = RunningPhase { phase, plan, configuration, region: mesh.get_shard_region(*shard), find_host };
+            let running =
+                RunningPhase { phase, plan, configuration, region: mesh.get_shard_region(*shard), find_host };
             unit.advance_unit(runtime, &mut self.state, &running);
             self.hosted.units.insert(key, unit);
         }
@@ -269,7 +270,8 @@ impl Hosting {
         let mut previous = core::mem::take(&mut self.hosted);
         (self.state.version.incarnation, self.state.first_own_round) =
             (crate::Version::compute_incarnation(confirmed_round), confirmed_round);
-        let is_occupied = outcomes.poll_binding_iteration(runtime).is_some_and(|view| view.evaluator.has_device_units());
+        let is_occupied =
+            outcomes.poll_binding_iteration(runtime).is_some_and(|view| view.evaluator.has_device_units());
         let has_turn = |evaluator: &Evaluator| {
             !is_occupied || evaluator.header.binding_cycle.is_some() || !evaluator.has_device_units()
         };

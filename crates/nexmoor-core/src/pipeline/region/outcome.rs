@@ -139,7 +139,9 @@ impl PartBuilder<'_> {
         let stage_indexes = (0..evaluator.stages.len()).filter(|index| !self.omitted.contains(index));
         let is_iterating = |index| {
             let mut phases = evaluator.list_phases().filter(|(other, _)| *other == index);
-            phases.any(|(_, phase)| phase.query.iteration.as_ref().is_some_and(|plan| plan.placement.is_per_device()))
+            phases.any(|(_, phase)| {
+                phase.query.iteration.as_ref().is_some_and(|plan| plan.placement.is_per_device())
+            })
         };
         let stored = Vec::from_iter(nodes.iter().filter_map(|node| evaluator.stored_values.get(node)));
         let stored = encode_device_values(self.environment, &stored, is_iterating)

@@ -119,7 +119,8 @@ impl Reducer {
                 (threshold, is_eager),
             );
             aggregate.iter().for_each(|item| runtime.send_reply(self.requester, item));
-            if let Some(Item::Aggregate(certificate)) = aggregate.filter(|_| phase.query.iteration.is_some()) {
+            if let Some(Item::Aggregate(certificate)) = aggregate.filter(|_| phase.query.iteration.is_some())
+            {
                 checked = Some(certificate.content.clone());
             }
         }

@@ -277,7 +277,8 @@ impl Release {
             Action::Build(selection) => {
                 if let Some(mut draft) = build_draft(runtime, computation, leadership, (&selection, None)) {
                     for part in draft.iter_mut().flat_map(|draft| &mut draft.parts) {
-                        let sent = self.predicted.extract_if(.., |other| other.abridged == part.abridged).next();
+                        let sent =
+                            self.predicted.extract_if(.., |other| other.abridged == part.abridged).next();
                         part.sent = sent.and_then(|other| other.sent);
                     }
                     self.releaser.handle_event(&context, Event::Built(selection, draft));

@@ -98,7 +98,9 @@ fn the_collecting_leaders_iterate_and_the_trace_shows_their_residuals_fall() {
 fn the_shards_solve_each_step_of_a_transient_aquifer() {
     let mut scenario = create_scenario(100, "shard");
     let settings = &mut scenario.deployment.workflow.stages[GROUNDWATER].settings;
-    settings.extend([("storage", 100.0), ("initial", 50.0)].map(|(key, value)| (key.into(), Setting::Number(value))));
+    settings.extend(
+        [("storage", 100.0), ("initial", 50.0)].map(|(key, value)| (key.into(), Setting::Number(value))),
+    );
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     for cycle in [0.0, 1.0] {
         simulation.run_until(cycle * scenario.get_cycle_duration_s() + WINDOW_S + SETTLE_S);
@@ -117,7 +119,10 @@ fn only_signatures_follow_a_predicted_outcome() {
     let shared = kinds.clone();
     observe_items(&mut simulation, move |item| {
         if let Item::OutcomePiece(OutcomePiece { outcome, signatures, .. }) = item {
-            let progress = outcome.as_ref().map(|outcome| outcome.progress).or(signatures.as_ref().map(|(progress, _)| *progress));
+            let progress = outcome
+                .as_ref()
+                .map(|outcome| outcome.progress)
+                .or(signatures.as_ref().map(|(progress, _)| *progress));
             if progress.is_some_and(|progress| progress.phase_result_count == 1) {
                 shared.lock().unwrap().insert((outcome.is_some(), signatures.is_some()));
             }
@@ -198,6 +203,9 @@ fn an_iteration_holds_back_neither_the_allocation_nor_a_later_round() {
         is_released.store(true, Ordering::Relaxed);
         assert_eq!(assert_settled(&scenario, &mut simulation, None), method);
         assert!(simulation.is_mesh_settled(), "unit {unit}");
-        assert!(fetch_count.load(Ordering::Relaxed) < node_count, "unit {unit}: {fetch_count:?} frames with a fetch");
+        assert!(
+            fetch_count.load(Ordering::Relaxed) < node_count,
+            "unit {unit}: {fetch_count:?} frames with a fetch"
+        );
     }
 }

@@ -68,7 +68,8 @@ fn start_iteration(seed: u64) -> Simulation {
         corrupt_fraction: Some(0.0),
         ..GenerateOptions::new(Kind::Calm, 36, 1)
     };
-    let scenario = generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]);
+    let scenario =
+        generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]);
     let mut simulation = Simulation::new(&scenario, seed).unwrap();
     let is_iterating = |mesh: &Simulation, node: NodeId| {
         get_binding_answer(mesh, node, GROUNDWATER)
