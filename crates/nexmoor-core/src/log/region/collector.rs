@@ -324,10 +324,14 @@ impl Collector {
         let is_best = own.is_some_and(|own| own.table == best.table);
         (rivals.len() > 1 || !is_best).then_some(())?;
         let find_cycle = |batch: &Batch| find_full_poll_cycle(context.get_mesh(), &batch.header);
+        // A stand-in answers only for its own records. If each united all batches, each new batch would start further ones.
+        let is_first = context.find_other_leader().is_none();
+        let is_own = |(batch, _): &&(Batch, _)| is_first || batch == best || batch.header.leader == context.environment.node;
+        let united = Vec::from_iter(rivals.iter().filter(is_own).cloned());
         let triggers = &mut self.attempt.triggers;
         if !has_same_content(
             context,
-            &build_table(context, &rivals, self.intake.pool.list_records())?,
+            &build_table(context, &united, self.intake.pool.list_records())?,
             best_table,
         ) || own.is_some_and(|own| find_cycle(&own) > find_cycle(best))
         {

@@ -179,7 +179,7 @@ impl Scheduler {
         // The budget rations demands that never stop, so a round also follows a pause in them. The gap before it doubles, but
         // leaves time for the round wherever the deadline can be met.
         let pause = (deadline / 5).max(timing.get_round_time() / 2);
-        let limit = if timing.get_round_time() * 3 < deadline { deadline / 2 } else { Duration::MAX };
+        let limit = if timing.get_round_time() * 2 < deadline { deadline / 2 } else { Duration::MAX };
         let gap = (pause * (1 << self.overdraft_count.min(8))).min(limit);
         // A record that has just missed a round needs two. So the gap counts from that one while the duty cycle allows it.
         let quiet_end = match environment.budget_refill_time < MAX_DUTY_REFILL_TIME {

@@ -380,7 +380,7 @@ fn the_distant_links_of_a_dead_leader_are_tested_at_once() {
     assert_within(&mut simulation, SETTLE_S, |mesh| has_new_total(mesh, client));
 }
 
-/// Where three predicted rounds exceed the deadline, the wait doubles without that limit.
+/// The predicted round takes over a third of the deadline, and the wait is limited all the same.
 #[test]
 fn a_spent_budget_leaves_time_for_the_last_round_of_a_long_mesh() {
     // An input is early by chance if a round is about to start, so the calls end at two times.
