@@ -134,8 +134,7 @@ impl TableSync {
         // In a region of several shards, most members lack the table of each binding round, and no answer waits for them.
         let is_spare = !self.is_urgent
             && self.decided[0].is_some()
-            && runtime.environment.mesh.get_region_shards(self.region).len() > 1
-            && runtime.environment.get_due_cycle().is_some();
+            && runtime.environment.mesh.get_region_shards(self.region).len() > 1;
         if self.lacking.is_empty()
             || (is_spare && runtime.transport.poll_binding_round(&mut runtime.environment))
         {
@@ -149,11 +148,14 @@ impl TableSync {
         let is_later = site.is_some_and(|site| runtime.select_leader(&site.members) != Some(node));
         // The regions fetch in turn, since their third sites share the center's relays, and colliding frames are sent many times.
         let (index, count) = (mesh.find_region_index(self.region).unwrap_or(0), mesh.get_regions().len());
-        let turn = timing.get_local_timeout().min(mesh.get_policy().period / (4 * count as u32));
+        let (start, position) =
+            (*self.idle_since.get_or_insert(*now), runtime.environment.get_cycle_position());
+        // The last fetch starts within a third of the time that is left until the next window.
+        let remaining = position.period.saturating_sub(position.elapsed) + (*now - start);
+        let turn = timing.get_local_timeout().min(remaining / (3 * count as u32));
         let delay = turn * index as u32 + timing.get_local_timeout() * is_later.into();
         let is_moving = self.is_moving(runtime);
-        let time =
-            *self.idle_since.get_or_insert(*now) + if is_moving { timing.get_round_timeout() } else { delay };
+        let time = start + if is_moving { timing.get_round_timeout() } else { delay };
         if (is_spare || (is_moving && is_later))
             && !runtime.environment.poll_deadline(Timer::SpareTableFetch, time)
         {

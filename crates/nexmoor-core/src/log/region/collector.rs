@@ -326,7 +326,9 @@ impl Collector {
         let find_cycle = |batch: &Batch| find_full_poll_cycle(context.get_mesh(), &batch.header);
         // A stand-in answers only for its own records. If each united all batches, each new batch would start further ones.
         let is_first = context.find_other_leader().is_none();
-        let is_own = |(batch, _): &&(Batch, _)| is_first || batch == best || batch.header.leader == context.environment.node;
+        let is_own = |(batch, _): &&(Batch, _)| {
+            is_first || batch == best || batch.header.leader == context.environment.node
+        };
         let united = Vec::from_iter(rivals.iter().filter(is_own).cloned());
         let triggers = &mut self.attempt.triggers;
         if !has_same_content(
