@@ -133,7 +133,8 @@ impl DraftSender {
         ];
         for (mut recipients, informed, chunks) in audiences {
             let informed = core::mem::replace(informed, recipients.clone());
-            recipients.retain(|member| !informed.contains(member) && *member != node);
+            // This member's own store has dropped the same chunks.
+recipients.retain(|member| !informed.contains(member));
             for chunk in chunks.iter().filter(|_| !recipients.is_empty()) {
                 let table = runtime.find_decided_table(self.region).map(|table| &**table);
                 let item =
