@@ -134,7 +134,7 @@ impl DraftSender {
         for (mut recipients, informed, chunks) in audiences {
             let informed = core::mem::replace(informed, recipients.clone());
             // This member's own store has dropped the same chunks.
-recipients.retain(|member| !informed.contains(member));
+            recipients.retain(|member| !informed.contains(member));
             for chunk in chunks.iter().filter(|_| !recipients.is_empty()) {
                 let table = runtime.find_decided_table(self.region).map(|table| &**table);
                 let item =
