@@ -16,7 +16,7 @@ const CYCLE: usize = 1;
 /// The times of the deaths, as shares of the undisturbed round.
 const DEATH_TIME_SHARES: [f64; 3] = [0.05, 0.35, 0.65];
 /// A round that takes longer counts as this long.
-const MAX_ROUND_S: f64 = 120.0;
+const MAX_ROUND_S: f64 = 60.0;
 
 /// The binding round of [`CYCLE`].
 struct RoundTime {
@@ -53,34 +53,30 @@ fn find_relay(mesh: &Mesh, [source, target]: [NodeId; 2]) -> NodeId {
     path[path.len() / 2]
 }
 
-/// Returns the roles on the way from the device that is farthest from the proposer, each with its holder.
-fn list_victims(simulation: &Simulation) -> Vec<(&'static str, NodeId)> {
-    let (mesh, proposer) = (simulation.get_mesh(), simulation.find_leader(Role::Proposer));
-    let device = PathSearch::from_source(mesh, proposer).last().map_or(proposer, |(node, _)| node);
-    let index = mesh.find_region_index(mesh.get_node_region(device)).unwrap_or(0);
-    let [collector, region_leader, summarizer] =
-        [Role::Collector(device), Role::RegionLeader(index), Role::Summarizer(index)]
-            .map(|role| simulation.find_leader(role));
-    let find_signer = |leader: NodeId| {
-        let mut committees = mesh.get_first_configuration().list_committees();
-        committees
-            .find(|committee| {
-                committee.members[0] == leader && *committee != &mesh.get_first_configuration().council
-            })
-            .map_or(leader, |committee| committee.members[1])
-    };
+/// Returns the roles on the way from the device that is farthest from the proposer, each with its holder in [`CYCLE`].
+fn list_victims(scenario: &Scenario, mut simulation: Simulation) -> Vec<(&'static str, NodeId)> {
+    simulation.run_until(CYCLE as f64 * scenario.get_cycle_duration_s());
+    let mesh = simulation.get_mesh();
+    let configuration = simulation
+        .get_status(simulation.find_leader(Role::Proposer))
+        .map_or_else(|| mesh.get_first_configuration().clone(), |status| status.configuration);
+    let root = &configuration.roots[0].members;
+    let device = PathSearch::from_source(mesh, root[0]).last().map_or(root[0], |(node, _)| node);
+    let shard = &configuration.get_collecting_site(mesh, mesh.get_node_shard(device)).members;
+    let sites = configuration.get_sites(mesh, mesh.get_node_region(device));
+    let (region, summary) = (&sites.0[0].members, &sites.0[1 % sites.0.len()].members);
     vec![
-        ("shard leader", collector),
-        ("shard signer", find_signer(collector)),
-        ("relay from the shard", find_relay(mesh, [collector, region_leader])),
-        ("region leader", region_leader),
-        ("region signer", find_signer(region_leader)),
-        ("relay from the region", find_relay(mesh, [region_leader, summarizer])),
-        ("summary leader", summarizer),
-        ("summary signer", find_signer(summarizer)),
-        ("relay from the summary", find_relay(mesh, [summarizer, proposer])),
-        ("proposer", proposer),
-        ("root signer", find_signer(proposer)),
+        ("shard leader", shard[0]),
+        ("shard signer", shard[1]),
+        ("relay from the shard", find_relay(mesh, [shard[0], region[0]])),
+        ("region leader", region[0]),
+        ("region signer", region[1]),
+        ("relay from the region", find_relay(mesh, [region[0], summary[0]])),
+        ("summary leader", summary[0]),
+        ("summary signer", summary[1]),
+        ("relay from the summary", find_relay(mesh, [summary[0], root[0]])),
+        ("proposer", root[0]),
+        ("root signer", root[1]),
     ]
 }
 
@@ -91,7 +87,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let thread_count = arguments.get(2).map_or(Ok(0), |text| text.parse())?;
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let scenario = Scenario::read_directory(Path::new(directory), &[])?;
-    let victims = list_victims(&Simulation::new(&scenario, seed)?);
+    let victims = list_victims(&scenario, Simulation::new(&scenario, seed)?);
     let plain = measure_round(&scenario, seed, None);
     let delays_s = DEATH_TIME_SHARES.map(|share| share * plain.settle_s);
     println!(

@@ -342,10 +342,14 @@ impl ShardMember {
         let (policy, position) = (environment.mesh.get_policy(), environment.get_cycle_position());
         let times = PollTimes::new(environment, self.shard, Some(position.cycle), self.transit_time);
         let start = position.window.saturating_sub(compute_early_lead(environment) * 2);
+        // The successor of a dead leader polls as long as its batch can still count.
+        let cutoff = environment.timing.compute_cutoffs(policy.deadline, Duration::ZERO).shards;
+        let grace = get_shard_grace(environment, self.transit_time).max(cutoff);
         (policy.input_replicas > 0
             && polls_provisional(&environment.mesh)
             && !self.collector.has_polled(position.cycle)
-            && position.elapsed < position.window + get_shard_grace(environment, self.transit_time)
+            && header.binding_cycle != Some(position.cycle)
+            && position.elapsed < position.window + grace
             && runtime.find_rank(&self.site.members) == Some(0))
         .then_some(())?;
         let now = environment.now;
