@@ -61,3 +61,35 @@ Each level had its own limit on waiting, and none knew the deadline. A shard who
 `Timing::compute_cutoffs` now derives the limits of all levels from `deadline`, and a unit test sums them.
 
 A cutoff applies only if most sources have met it. Where all are late, the radio is slow, and closing without some would add a second round to a deadline that is missed anyway.
+
+## What the next traces showed
+
+| cause | cost | change |
+| --- | --- | --- |
+| The leader sent its pool again to the signers, but not to itself. Its own store had dropped the same chunks. | 4 s in a third of the regions, after an extra round | It is a recipient too. |
+| An unscheduled round waited for announced batches, and was proposed inside the next input window. | a cycle of 45 s in `dusk` | It stops waiting two round times before the scheduled round. |
+| The root's first signers held other summaries, so their votes without a request were missing. The proposer asked six more members, and each fetched eight summaries from it. | 10 s in a first cycle | It serves summaries only until it has the certificate. |
+
+Asking the first signers before any spare member was tried for the last case. Four first cycles showed no gain, and it delays the hedge when two signers die, so it was dropped.
+
+## One death in mid-round
+
+The example `failover_times` kills each role in turn, in `valley` with 1,000 devices and seed 1. The goals were 5 s on `ideal` and 8 s on Wi-SUN. These are the added seconds; the last two columns are single kills, not a full run:
+
+| role | Wi-SUN, before | Wi-SUN | `ideal` |
+| --- | --- | --- | --- |
+| proposer | 7 to 21 | 13 to 15 | 6 to 10 |
+| signer of the root | up to 25 | 10 to 15 | 7 |
+| leader of a region | | 9.5 | 4 to 7 |
+| relay | up to 25 | 9 | |
+
+A leader counts as dead only when all of its links have failed, so the slowest link's verdict sets these times. On `ideal`, a link test now halves the probes that a verdict needs.
+That failed on `hopping` without MAC retries: the two tests that compare a poor link or a slow leader with a dead one exceeded their ratios. So it applies only without collisions.
+
+The successor of a dead leader now continues without a request: a shard's until the cutoff, and a region's for a round time after the decision.
+
+## Open
+
+- The first cycle of `field` with 4,000 devices is late on most seeds, and it is an eighth of that benchmark. Its last summaries reach the root after 17 to 22 s. It also waits for late sources past the cutoffs, since they have no previous input.
+- `nexmoor search --metastable --max-nodes 150 --seeds 2040..2080` fails 3 seeds instead of 2, all on `shared` without MAC retries, whose hop time did not change. The new one, 2054, needs 2.5 times its usual bytes after an overload. It was not traced.
+- The planner predicts 19.7 and 26 s for `valley` with 1,000 and 4,000 devices on Wi-SUN, which now take about 16 and 21 s. One seed of each is too little for a new fit.
