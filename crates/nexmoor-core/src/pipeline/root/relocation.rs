@@ -88,7 +88,10 @@ impl Survey {
     /// Returns the state after the last reply. A move waits until each member that it adds has replied.
     fn conclude(mut self, context: &Context<'_>) -> State {
         let Context { mesh, configuration, membership, cycle, .. } = *context;
-        let is_present = |node| membership.is_present(node) && !self.silent.contains(&node);
+        // A leader that has died since the round has a successor, so its failed links are no reason to move.
+        let has_link =
+            |node| mesh.get_peers(node).iter().any(|peer| !self.failed_links.contains(&peer.link_index));
+        let is_present = |node| membership.is_present(node) && !self.silent.contains(&node) && has_link(node);
         let search = PlacementSearch::new(mesh, configuration, &self.failed_links, &is_present);
         let steps = search.list_best_steps();
         let take_step = |held: Configuration, step| held.move_committees(mesh, step, cycle, &is_present);
