@@ -149,7 +149,7 @@ def main() -> None:
     parser.add_argument("--device-program", default="target/device/nexmoor-device")
     parser.add_argument("--devices", type=int, default=4000)
     parser.add_argument("--period-s", type=int, default=100)
-    parser.add_argument("--warm-up-cycles", type=int, default=2)
+    parser.add_argument("--warm-up-cycles", type=int, default=3)
     parser.add_argument("--cycles", type=int, default=4)
     parser.add_argument("--valve-cycles", type=int, default=3)
     processes: list[subprocess.Popen[bytes]] = []

@@ -80,7 +80,7 @@ The [manual](../README.md#documentation) describes the present.
 
 | decision | entries |
 | --- | --- |
-| How is the agent structured, and how small is it? | [agent-process](decisions/agent-process.md), [footprint](decisions/footprint.md) |
+| How is the agent structured, and how small is it? | [agent-process](decisions/agent-process.md), [footprint](decisions/footprint.md), [device-budget](decisions/device-budget.md) |
 | How is its state stored? | [storage](decisions/storage.md) |
 | What does a client wait for, and what are its limits? | [client-contract](decisions/client-contract.md), [api-limits](decisions/api-limits.md) |
 | How is the software upgraded? | [staged-upgrades](decisions/staged-upgrades.md) |
@@ -89,6 +89,8 @@ The [manual](../README.md#documentation) describes the present.
 | How is a MODFLOW model imported? | [modflow-import](decisions/modflow-import.md) |
 | How is each cycle recorded? | [ledger](decisions/ledger.md), [ledger-file](decisions/ledger-file.md) |
 | What does the dashboard draw and claim? | [dashboard](decisions/dashboard.md), [dashboard-sources](decisions/dashboard-sources.md) |
+| How does the office see the mesh, and explain a late cycle? | [health](decisions/health.md) |
+| What is a repeater, and which links does `plan` suggest? | [repeaters](decisions/repeaters.md) |
 | How do results reach an MQTT broker? | [mqtt](decisions/mqtt.md) |
 | How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
 | Which ambiguous files are refused? | [refusing-to-guess](decisions/refusing-to-guess.md) |

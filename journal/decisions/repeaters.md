@@ -19,4 +19,15 @@ The count of cut vertices is the wrong measure, since most cut off one device. T
 
 Each step now estimates both gains for all candidates, rates the best eight exactly, and takes the highest sum of the shares of time and of exposure. Pairs at up to twice the range are candidates with a repeater, at half the score.
 
-RESULTS
+The exposure and the predicted round after adding the suggestions and planning again, on seed 1:
+
+| links | `canal`, 1,000 devices | `valley`, 4,000 devices |
+| --- | --- | --- |
+| none | 8,621; 46.9 s | 974; 26.0 s |
+| the former six | 4,516; 40.1 s | 819; 24.3 s |
+| the new six | 2,371; 43.5 s (1 repeater) | 809; 23.7 s |
+| the new twenty | 182; 36.7 s (4 repeaters) | 712; 22.3 s |
+
+On `canal` the new six halve the remaining exposure, and gain less time than the former. On `valley` the two rankings are equal, since its exposure is spread over 586 small branches. The prediction moves by more than the links save, because a new plan places the committees anew.
+
+Simulated on Wi-SUN without faults (two seeds), the twenty took `canal`'s first cycle from 29.9 and 35.2 s to 23.0 and 28.0 s, and its later ones from a mean of 25.1 s to 21.4 s. The report had claimed 7.8 s, so its savings are a ranking more than a promise.

@@ -1,5 +1,7 @@
 # Storing the agent's state
 
+> The slots now hold a log of deltas, with one copy in each: [device-budget.md](device-budget.md).
+
 ## Problem
 
 The core hands the driver one small state (about 500 bytes), and an input is acknowledged only once that state

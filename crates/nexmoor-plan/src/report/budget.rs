@@ -12,16 +12,16 @@ use crate::Plan;
 const SECONDS_PER_YEAR: f64 = 365.25 * 86_400.0;
 const PAGE_BYTES: f64 = 4096.0;
 /// The resident memory of `nexmoor-device` without a manifest, and the memory for each byte of the signed manifest.
-const BASE_MEMORY_BYTES: f64 = 7.5e6;
-const MEMORY_PER_MANIFEST_BYTE: f64 = 4.0;
+const BASE_MEMORY_BYTES: f64 = 10.6e6;
+const MEMORY_PER_MANIFEST_BYTE: f64 = 2.15;
 /// What a member holds for each device of its region, with a full archive.
 const MEMORY_PER_RECORD_BYTES: f64 = 3000.0;
 /// The CPU time of a cycle at an ordinary device, and what a member adds: in any mesh, and for each device of its region.
-const CPU_MS: [f64; 3] = [20.0, 100.0, 0.3];
+const CPU_MS: [f64; 3] = [16.0, 150.0, 0.07];
 /// The pages that an ordinary device writes in a cycle, and those that a member adds apart from tables.
 const PAGE_COUNTS: [f64; 2] = [7.5, 8.0];
 /// The pages that a claim and its report add at their device, and that the reports add at a replica.
-const VALVE_PAGE_COUNTS: [f64; 2] = [6.0, 8.0];
+const VALVE_PAGE_COUNTS: [f64; 2] = [6.0, 16.0];
 /// A table's bytes for each device, and for each of its input fields.
 const RECORD_BYTES: [f64; 2] = [8.0, 2.0];
 /// A member writes a table to both slots, and to its archive.

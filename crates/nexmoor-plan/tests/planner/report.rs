@@ -136,6 +136,21 @@ fn a_random_2_percent_exceed_the_tolerance_of_a_mesh_wide_committee_with_less_th
 }
 
 #[test]
+fn the_device_budget_follows_the_period_and_the_size_of_a_region() {
+    let predict_budget = |node_count, period_s| {
+        let mut deployment = Deployment::from_edges(node_count, build_chain(node_count), Workflow::default());
+        deployment.workflow.policy.period = std::time::Duration::from_secs(period_s);
+        Report::build(&plan_deployment(&deployment), String::from).device_budget
+    };
+    let (small, large, frequent) =
+        (predict_budget(20, 300), predict_budget(200, 300), predict_budget(20, 100));
+    assert_eq!(frequent.ordinary.yearly_write_bytes / small.ordinary.yearly_write_bytes, 3);
+    assert_eq!(large.ordinary.yearly_write_bytes, small.ordinary.yearly_write_bytes);
+    assert!(large.busiest.yearly_write_bytes > small.busiest.yearly_write_bytes);
+    assert!(large.ordinary.memory_bytes > small.ordinary.memory_bytes);
+}
+
+#[test]
 fn warns_if_the_duty_cycle_cannot_carry_the_workflow() {
     let build_report = |duty_cycle_ppm| {
         let mut deployment = Deployment::from_edges(40, build_chain(40), Workflow::default());
