@@ -23,11 +23,11 @@ The first version against its parent commit, on seeds 1 to 3:
 | row | before | after |
 | --- | --- | --- |
 | `wisun-valley-1000`: the slowest device, mean and range of 9 cycles | 21.0 s (17.1 to 28.6) | 21.7 s (18.1 to 24.8) |
-| the same: the median device's kB in a cycle | 14.7 | 14.8 |
+| the same: the median device's kB in a cycle | 14.6 | 14.8 |
 | `wisun-field-1000`: cycles with over 95% on time, of 36 | 31 | 32 |
-| the same: the median device's kB in a cycle | 26.1 | 27.3 |
+| the same: the median device's kB in a cycle | 26.9 | 27.3 |
 
-The times differ in the first cycle too, before any report has left: a further timer changes a run as another seed would. The 4% more bytes in `field` are real. Dropping the acknowledgments then halved the added payload, to 246 to 255 kB in the first cycle and 15 to 64 kB in the next three, none of it during a round (seeds 1 and 2).
+The times differ in the first cycle too, before any report has left: a further timer changes a run as another seed would. The median device sends about 1.4% more bytes in both. Dropping the acknowledgments then halved the added payload, to 246 to 255 kB in the first cycle and 15 to 64 kB in the next three, none of it during a round (seeds 1 and 2).
 
 I expected `valley` to send no report at all, and found 52 to 77 kB in its first cycle. They are right: that scenario has 20 corrupt devices, whose neighbors report failed links once.
 
