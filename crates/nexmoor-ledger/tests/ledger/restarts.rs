@@ -1,8 +1,10 @@
 //! Records cycles from the archives that devices have read back after a restart.
 
-use nexmoor_core::NodeId;
-use nexmoor_core::archive::PartStatus;
-use nexmoor_core::wire::PartKey;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_ledger::{Verification, Volumes};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
@@ -165,6 +167,22 @@ fn a_provisional_copy_in_the_ledger_is_replaced_once_another_holder_is_reachable
     assert_eq!(read_devices(&file), read_devices(&complete));
 }
 
+/// Drops an iteration's result on its way to `members`, and from then on all fragments, as which relays forward it.
+#[derive(Clone)]
+struct PhaseResultLoss {
+    members: Vec<NodeId>,
+    has_result: Arc<AtomicBool>,
+}
+
+impl OutboundFilter for PhaseResultLoss {
+    fn filter_message(&mut self, _: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
+        let Message::Routed(Envelope { item, .. }) = &message else { return vec![message] };
+        let is_result = matches!(item, Item::PhaseResult(result, _) if !result.content.details.is_empty());
+        let is_fragment = self.has_result.fetch_or(is_result, Ordering::Relaxed) && matches!(item, Item::Fragment(_));
+        if (is_result || is_fragment) && self.members.contains(&neighbor) { Vec::new() } else { vec![message] }
+    }
+}
+
 /// One region's holders have the iteration's phase result, and no holder of another region has its details.
 #[test]
 fn a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation() {
@@ -175,28 +193,32 @@ fn a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation()
     ];
     let options = GenerateOptions { cycle_duration_s: 60.0, input_window_s: 2.0, ..build_options(36, 3) };
     let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
-    let key = PartKey { cycle: simulation.get_first_cycle(), region: None };
-    let holds_round = |simulation: &mut Simulation, node: NodeId| {
-        simulation.update_agent(node, |agent, now| agent.poll_archive_part(now, node, key))
-            != Some(PartStatus::Unavailable)
-    };
-    simulation.run_until(2.0);
-    while !(0..36).any(|index| holds_round(&mut simulation, NodeId(index))) {
-        simulation.run_for(0.005);
-    }
-    let mut unfinished_count = 0;
-    for crash_s in [0.08, 0.12].map(|delay_s| simulation.get_time_s() + delay_s) {
-        let mut simulation =
-            Simulation::new(&scenario.clone().add_fault(FaultKind::Crash, 0..36, crash_s, 61.0), 1).unwrap();
+    for delay_s in [0.08, 0.12] {
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let mesh = simulation.get_mesh().clone();
+        simulation.run_until(2.0);
+        let configuration = mesh.get_first_configuration();
+        let mut sites = configuration.regions.iter().map(|sites| &sites.0[0]);
+        let site = sites.rfind(|site| !site.contains(configuration.list_proposers()[0])).unwrap();
+        let loss = PhaseResultLoss { members: site.members.clone(), has_result: Arc::default() };
+        for node in mesh.get_nodes() {
+            let filter = Box::new(loss.clone());
+            simulation.update_agent(node, |agent, _| agent.set_outbound_filter(filter)).unwrap();
+        }
+        let has_heads = |simulation: &Simulation| mesh.get_nodes().any(|node| simulation.get_settled_value(node, 2).is_some());
+        assert!(simulation.wait_until(50.0, has_heads));
+        let mut answers = mesh.get_nodes().map(|node| &simulation.get_agent(node).unwrap().get_answers()[2]);
+        assert_eq!(answers.find_map(|answer| answer.method), Some("jacobi"), "at {} s", simulation.get_time_s());
+        assert!(site.members.iter().all(|node| simulation.get_settled_value(*node, 2).is_none()), "at {} s", simulation.get_time_s());
+        let crash_s = simulation.get_time_s() + delay_s;
+        simulation.inject_fault(&Fault::new(FaultKind::Crash, 0..36, crash_s, 61.0)).unwrap();
         let file = TemporaryLedger::new();
         simulation.run_until(62.0);
         SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 239.0);
         let released = list_released_devices(&file, &simulation, 0);
         let verification = file.verify_against(&simulation).unwrap();
         assert!(verification.failures.is_empty(), "{verification:?}");
-        unfinished_count += verification.unfinished_cycles.len();
+        assert!(verification.unfinished_cycles.contains(&simulation.get_first_cycle()), "{verification:?}");
         assert_eq!(released.map(|nodes| nodes.len()), Some(36), "crash at {crash_s} s");
     }
-    assert!(unfinished_count > 0);
 }
