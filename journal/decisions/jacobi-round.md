@@ -104,13 +104,15 @@ A failed check used to be retried four times. It now leads to `direct` unless an
 
 ## Result
 
-[The solvers' page](../../docs/reference/solvers.md#measurements) has the current times.
+[The solvers' page](../../docs/reference/solvers.md#measurements) has the current times. At 4,000 devices with an ideal medium, both seeds meet the 30 s, one by 0.2 s. On Wi-SUN, five of six cycles meet the 60 s.
+The transient aquifer meets its 40 s only in a warm cycle, and only without the stored state, whose error bound is 1,000 times tighter. `auto` therefore stays with `direct` at 4,000 devices on Wi-SUN, and takes Jacobi with an ideal medium.
 
 On 90 real agents with shard units, and 40 with a unit for each device, I killed, paused and wiped agents 2 to 8 s after the input window, up to all of them at once. All 12 cycles settled without a wrong answer, within 15 s and 29 s of the last fault.
 
 ## What is left
 
 - The check still crosses the center twice, which takes 8 to 10 s at 4,000 devices. Only an iteration on the speculated columns, before the summaries, would avoid that.
+- A value that a relay drops comes again only after half a phase timeout. In the first cycle of seed 1, before the corrupt relays were known, the last commit came 16 s after the median one, and the cycle took 62 s. Values have no acknowledgment, so a shorter timeout would repeat all of them.
 - Half of a value's 125 bytes are its signature.
 - A transient aquifer saves its heads in a further round, whose new input snapshot runs the iteration again.
 - The hosts stop about one decade later than the check needs, which is 3 s at 1,000 devices.

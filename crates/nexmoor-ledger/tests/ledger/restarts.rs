@@ -178,8 +178,13 @@ impl OutboundFilter for PhaseResultLoss {
     fn filter_message(&mut self, _: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
         let Message::Routed(Envelope { item, .. }) = &message else { return vec![message] };
         let is_result = matches!(item, Item::PhaseResult(result, _) if !result.content.details.is_empty());
-        let is_fragment = self.has_result.fetch_or(is_result, Ordering::Relaxed) && matches!(item, Item::Fragment(_));
-        if (is_result || is_fragment) && self.members.contains(&neighbor) { Vec::new() } else { vec![message] }
+        let is_fragment =
+            self.has_result.fetch_or(is_result, Ordering::Relaxed) && matches!(item, Item::Fragment(_));
+        if (is_result || is_fragment) && self.members.contains(&neighbor) {
+            Vec::new()
+        } else {
+            vec![message]
+        }
     }
 }
 
@@ -205,11 +210,22 @@ fn a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation()
             let filter = Box::new(loss.clone());
             simulation.update_agent(node, |agent, _| agent.set_outbound_filter(filter)).unwrap();
         }
-        let has_heads = |simulation: &Simulation| mesh.get_nodes().any(|node| simulation.get_settled_value(node, 2).is_some());
+        let has_heads = |simulation: &Simulation| {
+            mesh.get_nodes().any(|node| simulation.get_settled_value(node, 2).is_some())
+        };
         assert!(simulation.wait_until(50.0, has_heads));
         let mut answers = mesh.get_nodes().map(|node| &simulation.get_agent(node).unwrap().get_answers()[2]);
-        assert_eq!(answers.find_map(|answer| answer.method), Some("jacobi"), "at {} s", simulation.get_time_s());
-        assert!(site.members.iter().all(|node| simulation.get_settled_value(*node, 2).is_none()), "at {} s", simulation.get_time_s());
+        assert_eq!(
+            answers.find_map(|answer| answer.method),
+            Some("jacobi"),
+            "at {} s",
+            simulation.get_time_s()
+        );
+        assert!(
+            site.members.iter().all(|node| simulation.get_settled_value(*node, 2).is_none()),
+            "at {} s",
+            simulation.get_time_s()
+        );
         let crash_s = simulation.get_time_s() + delay_s;
         simulation.inject_fault(&Fault::new(FaultKind::Crash, 0..36, crash_s, 61.0)).unwrap();
         let file = TemporaryLedger::new();
