@@ -52,6 +52,11 @@ A shard keeps it only if one of its devices has shown that it may read again.
 What remains is size. A first cycle's delta has 1.7 kB and its summary 800 to 1,200 B, and they take 2 to 3 s and 2 to 5 s, against 1.1 and 1.5 s in a warm cycle. A batch takes 7 to 8 B for each record, which is near the readings' entropy.
 The longer wait until the first cycle is bound stays: a shard without any input changes the result, so closing without it always costs a second round.
 
+## 10,000 devices
+
+One run (seed 1) of the first cycle had its proposal at 25 s, and settled at 78 s, against 119 s before the changes to the whole round. The busiest device sent 640 kB.
+The guess left at 19 s, after the summaries had stopped waiting for it at 12 s, so the round needed its phases. One shard closed its last batch at 23 s. Neither cause is fixed.
+
 ## Streaming sensors
 
 In `streaming`, 1,000 devices each submit every 10 to 60 s, and every client waits. No device was ever on time, since batches and rounds ran all through the cycle and into the next window. Seeds 1 to 4, two cycles each:
@@ -71,6 +76,8 @@ A flush still takes about three rounds, and the busiest device sends over 1 MB a
 - **Link parameters.** Eleven variants on 1,000 devices, judged by the delays of 100,000 hops: shorter or no pauses, shorter timeouts, earlier or later acknowledgments, a longer listening pause, two frames in flight, frames of 600 B. None lowered the mean by more than 4%, and frames of 600 B raised it by 8%.
 - **Larger fragments,** so that a first cycle's summary is one frame: 20.1, 17.5, 15.5 and 18.9 s, against row 4.
 - **No reminder in the window:** the first cycle of 1,000 devices settled in 25.4 s instead of 20.0 s, since records that a corrupt relay had lost were missed only after the window.
+- **Turns for the spare members' tables, without a pause in the window.** The turns after the start-up round ran into the first window, and moved its proposal from about 17 s to between 22 and 32 s. Those members now also wait during the window and its round.
+- **A first cycle's forecast from the early batches.** It gave 14.4 and 13.6 s against 17.3 and 14.2 s (seeds 1 and 62), but 32 s against 25 s on 10,000 devices. Three runs decide nothing, so a region still waits for nearly all readings.
 - **Critical priority for records, the quota's flood in the background, and a wider spread of the early batches** were within the noise.
 
 ## Not built
