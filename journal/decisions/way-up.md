@@ -57,6 +57,20 @@ The longer wait until the first cycle is bound stays: a shard without any input 
 One run (seed 1) of the first cycle had its proposal at 25 s, and settled at 78 s, against 119 s before the changes to the whole round. The busiest device sent 640 kB.
 The guess left at 19 s, after the summaries had stopped waiting for it at 12 s, so the round needed its phases. One shard closed its last batch at 23 s. Neither cause is fixed.
 
+## Other media
+
+Each figure is from one run of 4,000 devices (seed 1).
+
+| medium | first cycle | warm cycle | busiest device in the first cycle |
+| --- | --- | --- | --- |
+| `ideal` | 7.3 | 4.2 | 130 kB |
+| `hopping` | 16.0 | 10.5 | 126 kB |
+| `slow` | 17.1 | 11.2 | 152 kB |
+
+In `rain`, links of 1,000 devices lose 35% of their frames in a moving area, and every device stalls. The changes gain nothing certain there.
+Over two cycles each of seeds 1 to 3, the share of devices on time rose from 86% to 92%, but the cycles with all on time fell from four to three.
+Seed 1 is worse: its proposals moved from 9 s to 20 and 13 s. Records of one or two shards arrive after the cutoff, and need a second round. Why they are that late was not traced.
+
 ## Streaming sensors
 
 In `streaming`, 1,000 devices each submit every 10 to 60 s, and every client waits. No device was ever on time, since batches and rounds ran all through the cycle and into the next window. Seeds 1 to 4, two cycles each:
