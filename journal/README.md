@@ -19,7 +19,7 @@ The [manual](../README.md#documentation) describes the present.
 | Why is the first cycle slow? | [first-cycle](decisions/first-cycle.md) |
 | When does a device sign and send a record? | [submitter](decisions/submitter.md) |
 | What else used the radio during the binding round? | [binding-round-airtime](decisions/binding-round-airtime.md) |
-| How does the result reach the devices? | [outcomes](decisions/outcomes.md) |
+| How does the result reach the devices? | [outcomes](decisions/outcomes.md), [descent](decisions/descent.md) |
 | What does the center do between the summaries and the decision? | [center](decisions/center.md), [proposer-state-machines](decisions/proposer-state-machines.md) |
 | How are certificates signed? | [aggregated-certificates](decisions/aggregated-certificates.md) |
 | How soon is a dead leader or relay found? | [failure-detector](decisions/failure-detector.md) |
