@@ -154,7 +154,7 @@ impl SentLog {
     }
 
     /// Updates the estimates from the first acknowledgment of frame `largest`. `arrival` is the time at which
-    /// the acknowledgment's frame arrived, and `airtime` is that frame's airtime. Returns the round trip.
+    /// the acknowledgment's frame arrived, and `airtime` is that frame's airtime.
     pub fn measure_round_trip(
         &self,
         largest: u64,
@@ -163,14 +163,16 @@ impl SentLog {
         airtime: Duration,
         estimator: &mut Estimator,
         pacer: &mut Pacer,
-    ) -> Option<Duration> {
-        let frame = &self.frames[self.frames.binary_search_by_key(&largest, |frame| frame.number).ok()?];
-        let sample = (arrival - frame.departure).saturating_sub(hold_time + airtime);
-        pacer.contention.record_round_trip(arrival, sample, estimator.get_round_trip_time());
-        estimator.record_round_trip(arrival, sample);
-        estimator
-            .record_ack_latency(hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime);
-        Some(sample)
+    ) {
+        if let Ok(index) = self.frames.binary_search_by_key(&largest, |frame| frame.number) {
+            let frame = &self.frames[index];
+            let sample = (arrival - frame.departure).saturating_sub(hold_time + airtime);
+            pacer.contention.record_round_trip(arrival, sample, estimator.get_round_trip_time());
+            estimator.record_round_trip(arrival, sample);
+            estimator.record_ack_latency(
+                hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime,
+            );
+        }
     }
 
     /// Releases the acknowledged fragments. Returns whether `largest` is new, which proves two-way contact. If

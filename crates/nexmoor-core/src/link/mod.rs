@@ -20,7 +20,6 @@ mod liveness;
 mod outbox;
 mod pacer;
 mod peer;
-mod retries;
 mod scheduler;
 mod session;
 #[cfg(test)]

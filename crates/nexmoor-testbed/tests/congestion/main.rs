@@ -47,17 +47,6 @@ fn links_deliver_on_a_medium_that_was_declared_ideal() {
 }
 
 #[test]
-fn links_are_fast_on_a_radio_that_lacks_its_declared_retries() {
-    let radio = Radio { frame_overhead_bytes: RETRYING.frame_overhead_bytes, ..HOPPING };
-    let [truthful_s, misdeclared_s] = [radio, RETRYING].map(|declared_radio| {
-        let mut mesh = LinkMesh::new(radio, declared_radio, 30, 1);
-        (0..15).for_each(|_| _ = Workload::Flood.measure_outcome(&mut mesh));
-        (0..30).map(|_| Workload::Path.measure_outcome(&mut mesh).max_latency_s).sum::<f64>()
-    });
-    assert!(misdeclared_s < 1.5 * truthful_s, "{misdeclared_s:.1} s instead of {truthful_s:.1} s");
-}
-
-#[test]
 fn traffic_is_normal_within_30_s_after_a_tenfold_load() {
     for (seed, radio) in (1..).zip(RADIOS) {
         let mut mesh = LinkMesh::new(radio, radio, 60, seed);
