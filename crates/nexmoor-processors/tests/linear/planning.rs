@@ -19,7 +19,7 @@ fn auto_chooses_direct_where_jacobi_is_slow_or_may_diverge() {
 
 #[test]
 fn auto_chooses_jacobi_for_a_time_step_of_a_transient_aquifer() {
-    for (side, method) in [(20, "jacobi"), (32, "block_jacobi")] {
+    for (side, method) in [(8, "jacobi"), (20, "block_jacobi"), (32, "block_jacobi")] {
         let problem = Problem::new(Matrix::build_diffusion(side, 40.0, || 3.0), "auto");
         let driver =
             assert_settles(Problem { period: std::time::Duration::from_secs(900), ..problem }, method);

@@ -95,7 +95,8 @@ fn select_units(
     ))
 }
 
-/// Selects Jacobi if even a failed check meets the deadline, or if the system is local and a usual round does.
+/// Selects Jacobi if even a failed check meets the deadline, or if the system is local and a usual round does. The shards are then
+/// the units, if the mesh has several.
 fn select_automatically(
     mesh: &Mesh,
     times: &RoundTimes<'_>,
@@ -118,7 +119,7 @@ fn select_automatically(
         );
     }
     let is_timely = stall_seconds + worst_seconds <= policy.deadline.as_secs_f64()
-        || (candidates.is_local && is_on_time(mesh, round_seconds));
+        || (candidates.is_local && mesh.get_shards().len() == 1 && is_on_time(mesh, round_seconds));
     if is_small && is_timely && candidates.devices.is_ok() {
         return (Choice::Devices { max_failure_count: 1 }, "jacobi, then direct after a failed check");
     }
