@@ -106,7 +106,8 @@ A failed check used to be retried four times. It now leads to `direct` unless an
 
 [The solvers' page](../../docs/reference/solvers.md#measurements) has the current times. At 4,000 devices with an ideal medium, both seeds meet the 30 s, one by 0.2 s. On Wi-SUN, five of six cycles meet the 60 s.
 The transient aquifer meets its 40 s only in a warm cycle, and only without the stored state, whose error bound is 1,000 times tighter. `auto` therefore stays with `direct` at 4,000 devices on Wi-SUN, and takes Jacobi with an ideal medium (21 s in the first cycle) and at 250 devices on Wi-SUN (21 / 18 s).
-It takes the shards as units wherever there are several: at 600 devices, a unit for each device was on time too, but failed some checks, and the busiest device sent 640 kB.
+It takes the shards as units wherever there are several: at 600 devices, a unit for each device was on time too, but the busiest device sent 640 kB.
+That run also failed checks without a fault. The devices' stopping rule assumed that coupled rows share their errors, which a dominant diagonal refutes, so it now has a lower limit.
 
 On 90 real agents with shard units, and 40 with a unit for each device, I killed, paused and wiped agents 2 to 8 s after the input window, up to all of them at once. All 12 cycles settled without a wrong answer, within 15 s and 29 s of the last fault.
 

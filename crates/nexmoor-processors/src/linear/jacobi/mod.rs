@@ -29,6 +29,8 @@ const SILENCE_FRACTION: f64 = 0.5;
 /// The residual of the committed vector over the bound at which devices commit. It was at most 0.1 in measurements, since
 /// coupled rows have nearly the same error.
 const RESIDUAL_PER_BOUND: f64 = 0.3;
+/// The least checked error over that bound. Under a dominant diagonal, coupled rows do not share their errors.
+const MIN_ERROR_PER_BOUND: f64 = 3.0;
 /// The synchronous iterations from whose second half the planner extrapolates.
 const MODEL_ITERATION_COUNT: usize = 48;
 
@@ -194,14 +196,15 @@ impl Processor for Jacobi {
             state.start_attempt(inbox.attempt_index, bound, 2.0 * gain * largest.input);
         }
         inbox.messages.iter().for_each(|message| state.accept_message(message.publisher, message.values));
-        let silence_bound = SILENCE_FRACTION * inbox.threshold / (RESIDUAL_PER_BOUND * gain);
+        let error_per_bound = (RESIDUAL_PER_BOUND * gain).max(MIN_ERROR_PER_BOUND);
+        let silence_bound = SILENCE_FRACTION * inbox.threshold / error_per_bound;
         state.rows.relax_rows(silence_bound);
         let bound = state.rows.get_bound();
         // Withholding changes below the contraction cannot stall the iteration. 1 / gain is a proven lower bound on that.
         let min_change = 0.9 * if inbox.attempt_index < 2 { self.plan.contraction } else { 1.0 / gain };
         Ok(Progress {
             value: state.rows.get_own_iterates().iter().map(|iterate| iterate.value).collect(),
-            distance: RESIDUAL_PER_BOUND * gain * bound,
+            distance: error_per_bound * bound,
             messages: Some(state.build_messages(min_change, bound <= silence_bound)),
         })
     }
