@@ -12,7 +12,7 @@ Found by a model, by reading the project's records.
 | --- | --- |
 | `huge_version`, `replay` (1 s) | They have [the full checks again](K-G6.md), which allow no missed cycle. No entry names a change that fixed them. |
 | `oscillating_host`, `sleeper` | They have the full checks. `sleeper` is open on other seeds, as below. |
-| `item_flood` | Open: a round takes about a minute. `an_item_flood_costs_jacobi_bounded_traffic` is expected to fail, and the passing test still allows two missed cycles. |
+| `item_flood` | Open: a round takes about a minute. `known_issue_an_item_flood_exceeds_the_traffic_limit_of_jacobi_in_some_runs` is expected to fail, and the passing test still allows two missed cycles. |
 
 **`sleeper`.** A model ran seeds 1 to 20 on 1fa3ab6, with up to four such devices among 40. Seeds 3 and 10 missed the first cycle, which lasts 90 s. Seeds 2, 4, 7 and 13 settled it after 43 to 62 s, and an honest device sent 406 to 651 kB in a cycle, against the limit of 400.
 The other 14 passed. No answer was wrong. `known_issue_a_device_that_turns_corrupt_during_per_device_jacobi_delays_the_cycle` is expected to fail.
