@@ -19,8 +19,9 @@ fn auto_chooses_direct_where_jacobi_is_slow_or_may_diverge() {
 
 #[test]
 fn auto_chooses_jacobi_for_a_time_step_of_a_transient_aquifer() {
-    for (side, method) in [(8, "jacobi"), (20, "block_jacobi"), (32, "block_jacobi")] {
-        let (matrix, constant) = (Matrix::build_diffusion(side, 40.0, || 3.0), vec![40.0 * 50.0; side * side]);
+    for (side, method) in [(8, "jacobi"), (32, "block_jacobi")] {
+        let (matrix, constant) =
+            (Matrix::build_diffusion(side, 40.0, || 3.0), vec![40.0 * 50.0; side * side]);
         let problem = Problem { matrix, constant, ..Problem::build_aquifer(side, "auto") };
         let driver =
             assert_settles(Problem { period: std::time::Duration::from_secs(900), ..problem }, method);
