@@ -137,6 +137,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [replanned_mesh_withholds_acknowledgment](fleet/replanned_mesh_withholds_acknowledgment.md): A mesh from a second plan gave no local acknowledgment
 - [replicas_change_drops_input](fleet/replicas_change_drops_input.md): A change from `input_replicas = 0` dropped an acknowledged input
 - [restart_after_switch_loses_binding](fleet/restart_after_switch_loses_binding.md): A restart after a switch lost the binding answer (open for a device that never had it) (**open**)
+- [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state (**open**)
 - [restored_plan_keeps_operator_key](fleet/restored_plan_keeps_operator_key.md): A second rotation from a backup left the stolen operator key valid
 - [restored_plan_revives_key](fleet/restored_plan_revives_key.md): A plan from a backup made a revoked key valid again
 - [resume_keeps_suspension](fleet/resume_keeps_suspension.md): With an `absence_timeout`, `resume` left a silent device suspended
@@ -276,6 +277,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [ditto_marks_swallow_row](planner/ditto_marks_swallow_row.md): Two ditto marks removed a cap
 - [float_node_names_lose_answers](planner/float_node_names_lose_answers.md): Python nodes that are whole floats get no answers
 - [google_sheets_name_drops_caps](planner/google_sheets_name_drops_caps.md): `caps - Sheet1.csv` was ignored in silence
+- [limit_printed_in_full](planner/limit_printed_in_full.md): An error printed a limit of 309 digits
 - [marker_as_share](planner/marker_as_share.md): A dash as an observer's share made it pump
 - [neighbor_zone_unresolved](planner/neighbor_zone_unresolved.md): A device with a routable address could not reach a link-local neighbor
 - [ordinary_files_refused](planner/ordinary_files_refused.md): Four ordinary files were refused by this release's new checks
@@ -462,6 +464,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [stage_graph_hang](solvers/stage_graph_hang.md): A stage graph with many paths hung the agents
 - [stale_iterate_on_link](solvers/stale_iterate_on_link.md): A restarted host used an older iterate than before its restart
 - [tolerance_ignored_by_caps](solvers/tolerance_ignored_by_caps.md): The allocation ignored a small tolerance
+- [transient_bound_overstated](solvers/transient_bound_overstated.md): The bound of transient heads claimed to cover earlier steps
 - [warm_start_never_reaches_zero](solvers/warm_start_never_reaches_zero.md): A regression never settled on zero
 
 ## testbed

@@ -408,7 +408,9 @@ impl Distribution {
 
     /// Returns whether the delay has passed, or the mesh has visibly switched: two neighbors, of which at most one
     /// is corrupt, or all responsive ones run the new manifest. The unverified link counts only if no other responds.
-    /// A member whose log `is_saving` the stages' state waits a little longer.
+    ///
+    /// A member whose log `is_saving` the stages' state waits a little longer. With such state, two neighbors do not
+    /// suffice: a device switches when it restarts, and the mesh must not follow it before the state is saved.
     pub fn is_activation_due(&self, now: Instant, links: &Links, is_saving: bool) -> bool {
         let Some(UpdateStatus { version, activation_time: Some(time), .. }) = self.get_status() else {
             return false;
@@ -419,8 +421,9 @@ impl Distribution {
         }
         let switched_count =
             responsive.iter().filter(|peer| self.peers[**peer].running_version == version).count();
+        let max_count = if self.get_hold_time().is_zero() { 2 } else { usize::MAX };
         time + self.get_hold_time() * is_saving.into() <= now
-            || switched_count >= responsive.len().clamp(1, 2)
+            || switched_count >= responsive.len().clamp(1, max_count)
     }
 
     /// Sends the requests and reports that are due, and sets the next timeout.

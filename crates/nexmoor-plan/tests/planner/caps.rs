@@ -214,7 +214,7 @@ fn a_bad_allotment_is_named() {
         ("allotment_m3\ncanal,1,5,100", "needs a column resets"),
         ("allotment_m3,resets\ncanal,1,5,100,fortnightly", "expected never, every 12h"),
         ("allotment_m3,resets\ncanal,1,5,,daily", "allotment_m3 is empty"),
-        ("allotment_m3,resets\ncanal,1,5,-1,daily", "allotment_m3"),
+        ("allotment_m3,resets\ncanal,1,5,-1,daily", "allotment_m3 is -1; it must be at least 0"),
         ("Seasonal allotment\ncanal,1,5,100", "allotment_m3"),
     ] {
         assert_error(

@@ -31,7 +31,8 @@ const MAX_UNIT_STEP_COUNT: u64 = 16;
 const MAX_SKIPPED_COUNT: u64 = 1 << 30;
 /// The first byte of the query of a [`TimeStep`], which no method's query has.
 const QUERY_TAG: u8 = u8::MAX;
-/// The share of the tolerance that an answer's bound adds for the errors of earlier steps.
+/// The share of the tolerance that an answer's bound adds as a margin. The bound is proven for one step from the stored
+/// values; `docs/internals/state.md` says when the margin also covers the errors of earlier steps.
 const DRIFT_SHARE: f64 = 0.1;
 
 /// One phase after skipped cycles.

@@ -126,6 +126,9 @@ impl<'a> Row<'a> {
         maximum: f64,
     ) -> Result<Option<f64>, PlanError> {
         match self.get_optional_number(column)? {
+            Some(value) if value < minimum && maximum == f64::MAX => {
+                Err(self.build_error(format!("{column} is {value}; it must be at least {minimum}")))
+            }
             Some(value) if !(minimum..=maximum).contains(&value) => {
                 let is_percent = maximum == 1.0 && (1.0..=100.0).contains(&value);
                 let hint = if is_percent { "; for percent, put % in the cell or the heading" } else { "" };

@@ -87,3 +87,30 @@ fn a_lost_state_is_partial_until_the_operator_sets_it() {
     run.run_until(10, 30.0);
     assert_eq!(run.check_answers(8)[&10], ROW_COUNT);
 }
+
+/// Restarts the first `restart_count` devices while they store a new manifest and the binding round of cycle 2 is unsaved.
+fn restart_during_update(restart_count: u32) {
+    let scenario = create_scenario("direct");
+    let mut run = Run::new(&scenario, 2);
+    run.run_until(2, 0.0);
+    submit_update(&mut run.simulation, &scenario.deployment, 0);
+    while !run.bound_cycles.contains(&2) {
+        run.run_until(0, run.simulation.get_time_s() + 0.1);
+    }
+    (0..restart_count).for_each(|device| add_fault(&mut run.simulation, FaultKind::Crash, device, 0.5));
+    run.run_until(4, 50.0);
+    assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+    assert_eq!((run.check_answers(0)[&4], run.simulation.get_manifest_version(NodeId(15))), (ROW_COUNT, 2));
+}
+
+#[test]
+fn three_devices_that_restart_during_a_manifest_update_do_not_lose_the_state() {
+    restart_during_update(3);
+}
+
+/// See `journal/bugs/fleet/restart_during_update_loses_state.md`.
+#[test]
+#[should_panic(expected = "StateLost")]
+fn known_issue_a_blackout_during_a_manifest_update_loses_the_state() {
+    restart_during_update(ROW_COUNT as u32);
+}

@@ -3,6 +3,7 @@
 mod allotments;
 mod aquifer;
 mod previous_values;
+mod random_faults;
 mod sensors;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,12 +70,15 @@ fn create_scenario(method: &str) -> Scenario {
     Scenario::new(build_deployment(workflow)).add_readings(0, |index| vec![get_demand(index as usize)])
 }
 
-/// Returns a ring of devices in several regions.
-fn build_deployment(mut workflow: Workflow) -> Deployment {
+fn build_deployment(workflow: Workflow) -> Deployment {
+    build_ring(workflow, ROW_COUNT as u32)
+}
+
+/// Returns a ring of `count` devices in several regions.
+fn build_ring(mut workflow: Workflow, count: u32) -> Deployment {
     (workflow.policy.period, workflow.policy.input_window) =
         (Duration::from_secs_f64(PERIOD_S), Duration::from_secs(5));
     workflow.policy.region_size = 16;
-    let count = ROW_COUNT as u32;
     let edges = (0..count).flat_map(|index| [1, 2, 3].map(|step| (index, (index + step) % count)));
     let mut deployment = Deployment::from_edges(count, edges, workflow);
     deployment.layout.cell_size = 5;
@@ -83,9 +87,9 @@ fn build_deployment(mut workflow: Workflow) -> Deployment {
 
 /// Returns the heads after one backward Euler step with `withdrawals`, by Gauss-Seidel sweeps.
 fn solve_step(previous: &[f64], withdrawals: &[f64]) -> Vec<f64> {
-    let mut heads = previous.to_vec();
-    for row in (0..ROW_COUNT).cycle().take(40 * ROW_COUNT) {
-        let neighbors = heads[(row + 1) % ROW_COUNT] + heads[(row + ROW_COUNT - 1) % ROW_COUNT];
+    let (mut heads, count) = (previous.to_vec(), previous.len());
+    for row in (0..count).cycle().take(40 * count) {
+        let neighbors = heads[(row + 1) % count] + heads[(row + count - 1) % count];
         let inflow = STORAGE * previous[row] + LEAKAGE * INITIAL_HEAD + COUPLING * neighbors;
         heads[row] = (inflow - withdrawals[row]) / (STORAGE + LEAKAGE + 2.0 * COUPLING);
     }
@@ -122,7 +126,8 @@ impl Run {
         let end_s = cycle as f64 * PERIOD_S + offset_s;
         while self.simulation.get_time_s() < end_s - 1e-6 {
             self.simulation.run_until(end_s.min(self.simulation.get_time_s() + 1.0));
-            let agents = (0..ROW_COUNT as u32).filter_map(|index| self.simulation.get_agent(NodeId(index)));
+            let agents =
+                self.simulation.get_mesh().get_nodes().filter_map(|node| self.simulation.get_agent(node));
             let cycles = agents.filter_map(|agent| agent.get_latest_binding_cycle());
             self.bound_cycles
                 .extend(cycles.map(|cycle| (cycle - self.simulation.get_first_cycle()) as usize));
@@ -184,7 +189,8 @@ impl Run {
 
     /// Returns the reasons of the binding answers of the stage at `stage_index` that the running devices hold.
     fn list_binding_reasons(&self, stage_index: usize) -> Vec<Option<Reason>> {
-        let agents = (0..ROW_COUNT as u32).filter_map(|index| self.simulation.get_agent(NodeId(index)));
+        let agents =
+            self.simulation.get_mesh().get_nodes().filter_map(|node| self.simulation.get_agent(node));
         let get_reason = |answers: &[nexmoor_core::Answer]| {
             answers.get(stage_index).map_or(Some(Reason::NoRound), |answer| answer.reason)
         };
