@@ -480,14 +480,17 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 
 - [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): Open: an earlier build of 0.4.0 takes a newer state for damage
 - [gradual_upgrade](upgrades/gradual_upgrade.md): An upgrade that visited the council a few devices at a time never resumed
+- [interrupted_extraction_fills_disk](upgrades/interrupted_extraction_fills_disk.md): Each interrupted extraction left a copy of the executable
 - [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned
 - [rolling_upgrade](upgrades/rolling_upgrade.md): Two builds of 0.4.0 connect and exclude each other
+- [slow_source_stalls_release](upgrades/slow_source_stalls_release.md): One slow neighbor delayed every second block of a release
 - [upgrade_after_large_epoch](upgrades/upgrade_after_large_epoch.md): An upgraded mesh never decided if its epoch had left few devices
 - [upgrade_before_first_round](upgrades/upgrade_before_first_round.md): An upgrade from 7fad743 before its first decision never resumed
 - [upgrade_ignores_tokens](upgrades/upgrade_ignores_tokens.md): The fix for late first starts did not reach an upgraded mesh
 - [upgrade_loses_binding_heads](upgrades/upgrade_loses_binding_heads.md): An upgrade from 0.3.0 loses that cycle's iterated binding heads (**open**)
 - [upgraded_device_reverts_cap](upgrades/upgraded_device_reverts_cap.md): A device that missed the upgrade reverted a cap
 - [upgraded_input_expires_early](upgrades/upgraded_input_expires_early.md): Inputs of 0.1.0 expire early under a new `max_input_age`
+- [wiped_device_stalls_on_smaller_frames](upgrades/wiped_device_stalls_on_smaller_frames.md): A wiped device never fetched the release after a manifest had lowered the frame size
 
 ## valve
 

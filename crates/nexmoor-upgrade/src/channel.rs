@@ -22,6 +22,8 @@ const URGENT_AIRTIME_SHARE: f64 = 0.25;
 const DUTY_CYCLE_SHARE: f64 = 0.25;
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_ATTEMPT_COUNT: u32 = 8;
+/// The least content of a frame that does not end its object, whatever the source's manifest.
+const MIN_CONTENT_BYTES: u16 = 32;
 
 /// What the channel needs of the radio.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,6 +85,8 @@ struct Peer {
     request: Option<Request>,
     /// When it last failed to deliver an object.
     failure_time: Option<Instant>,
+    /// The sum of the timeouts of all requests that it has been sent. The source with the lowest is asked next.
+    request_cost: Duration,
 }
 
 struct Transfer {
@@ -106,8 +110,7 @@ pub struct Channel {
     set_advertisement_time: Instant,
     transfer: Option<Transfer>,
     sequence: u8,
-    /// The latest source and the latest served neighbor. Neighbors take turns in both roles.
-    last_source: u32,
+    /// The latest served neighbor. Neighbors take turns.
     last_served: u32,
     next_send_time: Instant,
 }
@@ -125,7 +128,6 @@ impl Channel {
             set_advertisement_time: now,
             transfer: None,
             sequence: 0,
-            last_source: 0,
             last_served: 0,
             next_send_time: now,
         }
@@ -191,19 +193,24 @@ impl Channel {
                 peer.is_reply_due |= expects_reply;
             }
             Message::Request(request) => peer.request = Some(request),
-            Message::Data { sequence, content } if sequence == self.sequence => {
-                self.handle_data(now, neighbor, content);
+            Message::Data { sequence, is_last, content } if sequence == self.sequence => {
+                self.handle_data(now, neighbor, content, is_last);
             }
             Message::Data { .. } => {}
         }
     }
 
-    fn handle_data(&mut self, now: Instant, neighbor: u32, content: Vec<u8>) {
+    fn handle_data(&mut self, now: Instant, neighbor: u32, content: Vec<u8>, is_last: bool) {
         let holdings = self.get_holdings();
         let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.source == neighbor) else {
             return;
         };
-        let is_last = content.len() != usize::from(self.environment.radio.get_max_content_bytes());
+        // Only a device that is out of service can have another manifest than its source for long.
+        let Environment { radio, is_in_service, .. } = &self.environment;
+        let min_length = if *is_in_service { radio.get_max_content_bytes() } else { MIN_CONTENT_BYTES };
+        if !is_last && content.len() < min_length.into() {
+            return self.end_transfer(now, false);
+        }
         transfer.content.extend(content);
         (transfer.attempt_count, transfer.request_time, self.sequence) =
             (0, now, self.sequence.wrapping_add(1));
@@ -242,7 +249,7 @@ impl Channel {
     /// Returns each peer that has an object to fetch, with the earliest time for that.
     fn list_sources(&self, now: Instant) -> impl Iterator<Item = (Instant, u32, Object)> {
         let (holdings, timeout) = (self.get_holdings(), self.environment.radio.compute_timeout());
-        self.list_peers_after(self.last_source).filter_map(move |(neighbor, peer)| {
+        self.peers.iter().filter_map(move |(&neighbor, peer)| {
             let time = peer.failure_time.map_or(now, |time| now.max(time + MAX_ATTEMPT_COUNT * timeout));
             Some((time, neighbor, holdings.find_missing_object(&peer.holdings?)?))
         })
@@ -297,14 +304,16 @@ impl Channel {
 
     fn poll_request(&mut self, now: Instant) -> Option<(u32, Message)> {
         if self.transfer.is_none() {
-            let (_, source, object) = self.list_sources(now).find(|(time, ..)| *time <= now)?;
+            let sources = self.list_sources(now).filter(|(time, ..)| *time <= now);
+            let (_, source, object) = sources.min_by_key(|(_, source, _)| self.peers[source].request_cost)?;
             self.transfer =
                 Some(Transfer { source, object, content: Vec::new(), attempt_count: 0, request_time: now });
-            self.last_source = source;
         }
         let transfer = self.transfer.as_mut().filter(|transfer| transfer.request_time <= now)?;
         transfer.attempt_count += 1;
-        transfer.request_time = now + transfer.attempt_count * self.environment.radio.compute_timeout();
+        let timeout = transfer.attempt_count * self.environment.radio.compute_timeout();
+        transfer.request_time = now + timeout;
+        self.peers.get_mut(&transfer.source)?.request_cost += timeout;
         let (offset, max_length) =
             (transfer.content.len() as u16, self.environment.radio.get_max_content_bytes());
         Some((
@@ -318,8 +327,8 @@ impl Channel {
         ))
     }
 
-    /// Returns the part of an object that `request` names. It is empty if the store lacks the object.
-    fn read_content(&self, request: &Request) -> Vec<u8> {
+    /// Returns the reply to `request`. Its content is empty if the store lacks the object.
+    fn build_data(&self, request: &Request) -> Message {
         let object = match request.object {
             Object::Metadata(id) => {
                 self.store.find_release(id).map(|release| encode_value(&release.metadata))
@@ -329,8 +338,10 @@ impl Channel {
                 .and_then(|release| release.read_block(index).ok()),
             Object::StagedSet => self.staged_set.as_ref().map(encode_value),
         };
-        let length = request.max_length.min(self.environment.radio.max_frame_bytes);
-        object.into_iter().flatten().skip(request.offset.into()).take(length.into()).collect()
+        let length = request.max_length.min(self.environment.radio.get_max_content_bytes());
+        let mut rest = object.into_iter().flatten().skip(request.offset.into());
+        let content = rest.by_ref().take(length.into()).collect();
+        Message::Data { sequence: request.sequence, is_last: rest.next().is_none(), content }
     }
 
     /// Returns the next neighbor's reply, and its share of the airtime.
@@ -345,7 +356,7 @@ impl Channel {
         }
         let request = peer.request.take()?;
         let is_staging = matches!(request.object, Object::Block(id, _) if self.advertised.decided.is_none_or(|decided| decided.id != id));
-        let message = Message::Data { sequence: request.sequence, content: self.read_content(&request) };
+        let message = self.build_data(&request);
         Some((neighbor, message, if is_staging { STAGING_AIRTIME_SHARE } else { URGENT_AIRTIME_SHARE }))
     }
 

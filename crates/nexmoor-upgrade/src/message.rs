@@ -9,7 +9,7 @@ use crate::staged_set::SetSummary;
 
 /// No link version may start a frame with the first of these bytes.
 const MAGIC: &[u8; 4] = b"\xbfnr\x01";
-/// The most bytes of a [`Message::Data`] frame beside its content.
+/// The most bytes of a [`Message::Data`] frame beside its content, which is under 16 KiB.
 pub(crate) const DATA_OVERHEAD_BYTES: usize = MAGIC.len() + 5;
 
 /// Returns whether `frame` belongs to the channel, and not to a link.
@@ -91,9 +91,11 @@ pub(crate) enum Message {
         expects_reply: bool,
     },
     Request(Request),
-    /// The part of an object from the request's offset on. One that is shorter than `max_length` ends the object.
+    /// The part of an object from the request's offset on. It is shorter than `max_length` if it ends the object, or if the
+    /// source's manifest has smaller frames.
     Data {
         sequence: u8,
+        is_last: bool,
         content: Vec<u8>,
     },
 }

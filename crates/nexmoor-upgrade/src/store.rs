@@ -15,7 +15,7 @@ use tracing::{info, warn};
 use crate::message::{Holdings, Progress};
 use crate::release::SignedHeader;
 use crate::signed::{Hash, PublicKey};
-use crate::stored_release::{EXECUTABLE_NAME, Metadata, StoredRelease};
+use crate::stored_release::{EXECUTABLE_NAME, Metadata, StoredRelease, remove_temporary_files};
 use crate::{ReleaseError, ReleaseId, SignedActivation, Target};
 
 const RELEASES_NAME: &str = "releases";
@@ -121,9 +121,11 @@ impl Store {
     pub fn open(data_directory: &Path, device: Device, own_path: &Path) -> Self {
         let directory = data_directory.join(RELEASES_NAME);
         let mut store = Self { directory, device, releases: Vec::new(), running: None };
+        remove_temporary_files(&store.directory);
         for entry in fs::read_dir(&store.directory).into_iter().flatten().flatten() {
             let path = entry.path();
             if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+                remove_temporary_files(&path);
                 match StoredRelease::open_directory(path.clone(), &store.device.recovery_key) {
                     Ok(release) => store.releases.push(release),
                     Err(error) => {

@@ -18,6 +18,8 @@ use crate::{ReleaseError, ReleaseId, SignedActivation, Target};
 pub(crate) const EXECUTABLE_NAME: &str = "executable";
 const METADATA_NAME: &str = "metadata";
 const BLOCKS_NAME: &str = "blocks";
+/// The start of the names that `tempfile` gives.
+const TEMPORARY_PREFIX: &[u8] = b".tmp";
 
 /// Everything about a release but its blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +63,15 @@ fn replace_file(
     file.as_file().sync_all()?;
     file.persist(directory.join(name)).map_err(io::Error::from)?;
     Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Removes the files that an interrupted replacement has left in `directory`.
+pub(crate) fn remove_temporary_files(directory: &Path) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        if entry.file_name().as_encoded_bytes().starts_with(TEMPORARY_PREFIX) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
 }
 
 fn compute_file_hash(file: &File) -> io::Result<Hash> {

@@ -36,7 +36,7 @@ fn a_frozen_release_is_accepted_and_its_messages_keep_their_bytes() {
         .map(|object| Message::Request(Request { sequence: 5, object, offset: 1191, max_length: 1191 }));
     let messages = [
         Message::Advertisement { holdings, expects_reply: true },
-        Message::Data { sequence: 5, content: vec![1, 2] },
+        Message::Data { sequence: 5, is_last: true, content: vec![1, 2] },
     ];
     let frames = requests.iter().chain(&messages).map(Message::to_frame);
     let encodings = Vec::from_iter(

@@ -162,3 +162,40 @@ fn requests_at_any_rate_take_only_the_channels_share_of_a_duty_cycle() {
     let share = (WISUN.byte_airtime * mesh.devices[0].sent_byte_count as u32).div_duration_f64(PERIOD);
     assert!((0.01..0.025).contains(&share), "{share}");
 }
+
+/// The wiped device has its installed manifest, and cannot fetch a later one before it runs the release.
+#[test]
+fn a_wiped_device_follows_although_a_later_manifest_has_changed_the_frame_size() {
+    for frame_sizes in [[200, 1200], [1200, 200]] {
+        let [current, installed] = frame_sizes.map(|max_frame_bytes| Radio { max_frame_bytes, ..WISUN });
+        let mut mesh = TestMesh::new(6, current);
+        let id = mesh.upgrade_devices(1);
+        (mesh.devices[3].directory, mesh.devices[3].is_in_service) = (TempDir::new().unwrap(), false);
+        mesh.radio = installed;
+        mesh.start_device(3);
+        // No frame may exceed the smaller limit.
+        mesh.radio = Radio { max_frame_bytes: 200, ..WISUN };
+        mesh.run_for(3 * PERIOD);
+        assert_eq!(mesh.list_running_ids(), [Some(id); 6], "frame sizes {frame_sizes:?}");
+    }
+}
+
+/// Each reply of device 1 arrives after the seventh timeout, so none of its transfers fails.
+#[test]
+fn a_slow_source_delays_a_release_by_one_transfer() {
+    let mut mesh = TestMesh::new(4, WISUN);
+    let executables = [ARM, X86_64].map(|machine| build_executable(machine, &generate_content(1, 100_000)));
+    mesh.stop_device(2);
+    mesh.stage_release(&sign_executables(&get_recovery_key(), 1, &executables).1).unwrap();
+    mesh.run_for(8 * PERIOD);
+    let mut reply_count = 0;
+    mesh.filter_frame = Box::new(move |sender, frame| {
+        let is_slow = sender == 1 && matches!(Message::from_frame(&frame), Some(Message::Data { .. }));
+        reply_count += u32::from(is_slow);
+        (!is_slow || reply_count % 7 == 0).then_some(frame)
+    });
+    mesh.start_device(2);
+    mesh.run_for(14 * PERIOD);
+    let release = mesh.get_status(2).staged.unwrap();
+    assert!(release.is_ready, "{release:?}");
+}

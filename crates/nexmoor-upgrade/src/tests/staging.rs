@@ -66,3 +66,15 @@ fn a_start_repairs_a_damaged_executable_and_fetches_damaged_blocks_again() {
     mesh.run_for(PERIOD);
     assert_eq!(fs::read(path.with_file_name("blocks")).unwrap(), blocks);
 }
+
+#[test]
+fn a_start_removes_the_temporary_files_of_an_interrupted_extraction_or_switch() {
+    let mut mesh = TestMesh::new(3, WISUN);
+    let id = mesh.stage_release(&sign_release(1).1).unwrap();
+    let directory = mesh.devices[0].directory.path().join("releases");
+    let paths = [directory.join(id.to_string()), directory]
+        .map(|directory| tempfile::NamedTempFile::new_in(directory).unwrap().keep().unwrap().1);
+    mesh.start_device(0);
+    assert_eq!(paths.map(|path| path.exists()), [false; 2]);
+    assert_eq!(mesh.get_status(0).staged.map(|release| release.id), Some(id));
+}
