@@ -2,13 +2,15 @@
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Configuration, Placement};
+use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::search::CycleCost;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{PERIOD_S, assert_total, create_scenario, list_ring_links};
-use crate::schedules::inject_fault;
+use crate::schedules::{drop_items_if_sent, edit_messages, get_total, inject_fault};
 use crate::support::build_mesh;
 
 const NODE_COUNT: u32 = 120;
@@ -79,6 +81,86 @@ fn a_moved_mesh_survives_a_dead_proposer_empty_disks_and_a_fleet_change() {
     let version = simulation.plan_update(&scenario.deployment, &[]).unwrap().mesh.get_manifest().version;
     assert_eq!(simulation.submit_manifest(NodeId(0), version), Some(Ok(())));
     simulation.run_until(7.0 * PERIOD_S + 60.0);
-    assert_eq!(simulation.list_devices(version).len(), NODE_COUNT as usize);
+    assert!((0..NODE_COUNT).all(|node| simulation.get_manifest_version(NodeId(node)) == version));
     assert_total(&mut simulation, 0..NODE_COUNT, 2.0 * f64::from(NODE_COUNT));
+}
+
+/// Runs until the decision of cycle 1, after which no member of the first region's planned sites sends a table.
+fn withhold_tables(simulation: &mut Simulation) {
+    let sites = simulation.get_mesh().get_first_configuration().regions[0].0.clone();
+    simulation.run_until(PERIOD_S);
+    drop_items_if_sent(simulation, |item| matches!(item, Item::Table(..) | Item::TableDelta(..)));
+    let expected = Some(2.0 * f64::from(NODE_COUNT));
+    let has_result =
+        |mesh: &Simulation| (0..NODE_COUNT).any(|node| get_total(mesh, NodeId(node)) == expected);
+    assert!(simulation.wait_until(2.0 * PERIOD_S, has_result));
+    edit_messages(simulation, sites.into_iter().flat_map(|site| site.members), |message| {
+        !matches!(message, Message::Routed(Envelope { item: Item::Table(..) | Item::TableDelta(..) | Item::Fragment(_), trail, .. })
+            if trail.is_empty())
+    });
+}
+
+/// No new site gets its table between the steps of the move, so the former holders must keep it and be asked for it.
+#[test]
+fn a_move_loses_no_input_although_no_table_reaches_the_new_sites_and_the_former_leaders_are_wiped() {
+    let scenario = create_cut_ring(1, 1000).add_readings(1, |_| vec![2.0]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    withhold_tables(&mut simulation);
+    simulation.run_until(2.0 * PERIOD_S - 10.0);
+    let (moved, planned) =
+        (get_configuration(&simulation, 0), simulation.get_mesh().get_first_configuration().clone());
+    assert!(moved.relocation.as_ref().is_some_and(|relocation| relocation.is_second_step), "{moved:?}");
+    let leaders = Vec::from_iter(planned.regions.iter().map(|sites| sites.0[0].members[0]));
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &leaders, 1.0);
+    drop_items_if_sent(&mut simulation, |_| false);
+    simulation.run_until(3.0 * PERIOD_S + 60.0);
+    assert_total(&mut simulation, 0..NODE_COUNT, 2.0 * f64::from(NODE_COUNT));
+    assert_eq!(simulation.get_violations(), []);
+}
+
+/// Only the disks of the moved committees name the holders of the latest tables.
+#[test]
+fn an_epoch_after_a_move_recovers_every_input_although_the_moved_council_has_lost_its_disks() {
+    let scenario = create_cut_ring(1, 1000).add_readings(1, |_| vec![2.0]).add_readings(2, |_| vec![3.0]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(2.0 * PERIOD_S + 60.0);
+    let moved = get_configuration(&simulation, 0);
+    assert_ne!(moved.get_placement().center, 0);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &moved.council.members, 1.0);
+    simulation.run_until(3.0 * PERIOD_S + 60.0);
+    let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    let plan = simulation.plan_update(&Deployment { new_epoch, ..scenario.deployment }, &[]).unwrap();
+    let version = plan.mesh.get_manifest().version;
+    assert_eq!(simulation.submit_manifest(NodeId(0), version), Some(Ok(())));
+    simulation.run_until(6.0 * PERIOD_S + 60.0);
+    assert!((0..NODE_COUNT).all(|node| simulation.get_manifest_version(NodeId(node)) == version));
+    assert_total(&mut simulation, 0..NODE_COUNT, 3.0 * f64::from(NODE_COUNT));
+}
+
+#[test]
+fn a_key_rotation_before_the_new_sites_have_their_tables_keeps_every_input() {
+    let scenario = create_cut_ring(1, 1000).add_readings(1, |_| vec![2.0]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    withhold_tables(&mut simulation);
+    assert!(simulation.wait_until(PERIOD_S, |mesh| {
+        get_configuration(mesh, 0).relocation.as_ref().is_some_and(|relocation| relocation.is_second_step)
+    }));
+    // Only a table has the input of this device.
+    let (mesh, moved) = (simulation.get_mesh().clone(), get_configuration(&simulation, 0));
+    let is_ordinary =
+        |node: &&NodeId| !moved.has_member(**node) && !mesh.get_first_configuration().has_member(**node);
+    let dead = *mesh.get_zone_nodes(mesh.get_regions()[0]).iter().find(is_ordinary).unwrap();
+    inject_fault(&mut simulation, FaultKind::Crash, &[dead], 10.0 * PERIOD_S);
+    // The plan would otherwise select the former holders again.
+    let former_sites = &mesh.get_first_configuration().regions[0].0[..2];
+    let avoided = former_sites.iter().flat_map(|site| &site.members).map(|member| member.0.to_string());
+    let version = simulation.plan_rotation(&Vec::from_iter(avoided)).unwrap().mesh.get_manifest().version;
+    assert_eq!(simulation.submit_manifest(NodeId(0), version), Some(Ok(())));
+    simulation.run_until(4.0 * PERIOD_S + 60.0);
+    assert_eq!(simulation.get_manifest_version(NodeId(0)), version);
+    assert_total(
+        &mut simulation,
+        (0..NODE_COUNT).filter(|node| *node != dead.0),
+        2.0 * f64::from(NODE_COUNT),
+    );
 }
