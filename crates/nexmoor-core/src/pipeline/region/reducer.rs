@@ -98,7 +98,15 @@ impl Reducer {
         is_eager: bool,
     ) -> Option<Aggregate> {
         let (region, mut checked) = (self.region, None);
-        self.reductions.retain(|id, _| computation.find_phase(*id).is_some());
+        let concluded = self.reductions.extract_if(.., |id, _| computation.find_phase(*id).is_none());
+        // The signers answer a request for a concluded phase with its result, which a restarted proposer lacks too.
+        if concluded.filter(|(_, reduction)| matches!(reduction.state, State::Certifying(_))).count() > 0 {
+            let items = computation.list_items(&runtime.environment.mesh, Some(region), true);
+            let phase_results = items.iter().filter(|item| matches!(item, Item::PhaseResult(..)));
+            for item in phase_results.skip(self.requested_count as usize) {
+                runtime.send_reply(self.requester, item);
+            }
+        }
         for (index, phase) in
             Vec::from_iter(computation.evaluator.list_phases().map(|(index, phase)| (index, phase.clone())))
         {

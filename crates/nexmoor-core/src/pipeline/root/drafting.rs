@@ -99,8 +99,18 @@ impl Drafter {
         });
         // Devices that return together have a common cause, which may have hit other regions for a little longer.
         let find_recovery_time = |held: &HeldSummary| {
-            let is_group = held.summary.record_count > 1 && selected.len() > 1;
-            held.arrival + RESTART_SPREAD * u32::from(is_group)
+            if held.summary.record_count > 1 && selected.len() > 1 {
+                return held.arrival + RESTART_SPREAD;
+            }
+            // A further notice follows the closing of the batch, and needs only one trip.
+            let environment = &runtime.environment;
+            let closed =
+                Duration::from_millis(held.summary.batch.map_or(u64::MAX, |header| header.closed_ms));
+            let age = environment
+                .get_mesh_time()
+                .saturating_sub(closed)
+                .saturating_sub(environment.timing.get_crossing_time());
+            held.arrival.min(Instant(environment.now.0.saturating_sub(age.as_micros() as u64)))
         };
         let context = Context {
             plan: plan.clone(),
