@@ -395,12 +395,14 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [one_message_stops_rounds](rounds/one_message_stops_rounds.md): One message of 4 kB stopped all rounds for over 200 s
 - [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site
 - [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
+- [probes_and_stand_ins_after_partition](rounds/probes_and_stand_ins_after_partition.md): Probes and stand-ins congested the round after a partition
 - [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
 - [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
 - [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
+- [restarted_proposer_lacks_phase_results](rounds/restarted_proposer_lacks_phase_results.md): A restarted proposer waited for results that its site already held
 - [restarting_leader_stops_rounds](rounds/restarting_leader_stops_rounds.md): A leader in a crash loop stopped the rounds
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
 - [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round

@@ -464,6 +464,20 @@ impl Collector {
         Some(())
     }
 
+    /// Returns whether this stand-in waits for the first leader's scheduled full poll, which gets the same devices' records. A batch
+    /// beside it could not bind the cycle, and both leaders would close further ones to unite the two.
+    fn poll_scheduled_batch(&self, context: &Context<'_>, actions: &mut Actions) -> bool {
+        let (environment, position) = (context.environment, context.environment.get_cycle_position());
+        let end = position.window + environment.timing.get_round_timeout() / 2;
+        context.find_other_leader().is_some()
+            && !self.get_full_poll().is_some_and(|poll| poll.is_current(environment))
+            && environment.get_due_cycle().is_some_and(|cycle| !context.latest.used_cycles.contains(cycle))
+            && !actions.poll_deadline(
+                Timer::FullPollProposalTimeout,
+                environment.now + end.saturating_sub(position.elapsed),
+            )
+    }
+
     /// Returns when the pending records close a batch, and tells the root of that batch. Only a recovery joins the round of a full
     /// poll, unless its proposer does not propose that round. A waiting client's batch would also delay the phases of the latest one.
     fn poll_trigger(
@@ -479,6 +493,7 @@ impl Collector {
             && trigger < RoundTrigger::FullPoll
             && ((progress.is_computing && trigger == RoundTrigger::Urgent)
                 || timeout.is_some_and(|time| !actions.poll_deadline(Timer::FullPollProposalTimeout, time)));
+        let is_held_back = is_held_back || self.poll_scheduled_batch(context, actions);
         let counts = [self.attempt.batch_count, get_batch_limit(poll.is_some())];
         let time = self
             .attempt

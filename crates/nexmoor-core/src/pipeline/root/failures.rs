@@ -106,6 +106,8 @@ pub(crate) struct EvictionMonitor {
     candidates: (Round, BTreeSet<NodeId>),
     /// Those of `candidates` that were unreachable in the previous pass.
     unreachable_candidates: NodeSet,
+    /// From when each site member that was unreachable during a stall is probed again, or `None` until it returns.
+    probe_times: BTreeMap<NodeId, Option<Instant>>,
     /// The latest report of each root member for the next round.
     reports: BTreeMap<NodeId, Arc<Signed<FailureReport>>>,
     findings: Findings,
@@ -289,6 +291,29 @@ impl EvictionMonitor {
         }
     }
 
+    /// Returns those site `members` of the stalled regions that are probed. An outage explains the silence of one that has just
+    /// returned, and its replies to every root member would congest the recovery. So it first gets the time for its work.
+    fn select_stalled_members(
+        &mut self,
+        runtime: &mut Runtime,
+        mut members: BTreeSet<NodeId>,
+    ) -> BTreeSet<NodeId> {
+        let Runtime { environment, transport, .. } = runtime;
+        self.probe_times.retain(|node, _| members.contains(node));
+        members.retain(|node| {
+            if !transport.is_reachable(environment, *node) {
+                self.probe_times.insert(*node, None);
+                return true;
+            }
+            self.probe_times.get_mut(node).is_none_or(|time| {
+                let time =
+                    *time.get_or_insert(environment.now + environment.timing.get_round_timeout() * 3 / 4);
+                environment.poll_deadline(Timer::GatheringStall, time)
+            })
+        });
+        members
+    }
+
     /// Probes the members that the latest full poll has missed, the site members of the `stalled_regions` and of the reported ones, the absent
     /// devices that would replace them, and the planned members that would return. The first reachable member of each root does so, since either root may be unable to sign.
     pub fn advance_detection(&mut self, runtime: &mut Runtime, stalled_regions: &[ZoneId]) {
@@ -323,6 +348,7 @@ impl EvictionMonitor {
             BTreeSet::from_iter(stalled_regions.iter().chain(self.reported_regions.keys()).copied());
         let stalled =
             regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members());
+        let stalled = self.select_stalled_members(runtime, stalled.collect());
         // No round lists a suspended member as absent, so only a probe shows whether it can still vote.
         let is_suspended = |node: &NodeId| {
             previous.get_header().is_some_and(|header| header.membership.suspended.contains(*node))
