@@ -373,6 +373,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [dead_replacements](rounds/dead_replacements.md): Members that died two at a time were replaced by earlier dead ones
 - [decision_never_released](rounds/decision_never_released.md): A decided binding round never reached the devices (fixed)
 - [degraded_mesh_lists_working_devices_absent](rounds/degraded_mesh_lists_working_devices_absent.md): Working devices stayed absent after more than ten were off
+- [dropped_stream_not_polled](rounds/dropped_stream_not_polled.md): A poll skipped a device whose latest record was dropped with a stream
 - [earlier_boot_displaces_record](rounds/earlier_boot_displaces_record.md): An emptied leader stayed `catching_up` for a round timeout (fixed)
 - [emptied_leader_fetches_deleted_table](rounds/emptied_leader_fetches_deleted_table.md): An emptied leader waited for a table that nobody held
 - [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
@@ -392,6 +393,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [lost_demands](rounds/lost_demands.md): A stored input got no round in time (fixed)
 - [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
 - [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
+- [one_device_holds_shard](rounds/one_device_holds_shard.md): One device made its collecting leader hold every record of the shard
 - [one_message_stops_rounds](rounds/one_message_stops_rounds.md): One message of 4 kB stopped all rounds for over 200 s
 - [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site
 - [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
@@ -404,6 +406,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
 - [restarted_proposer_lacks_phase_results](rounds/restarted_proposer_lacks_phase_results.md): A restarted proposer waited for results that its site already held
 - [restarting_leader_stops_rounds](rounds/restarting_leader_stops_rounds.md): A leader in a crash loop stopped the rounds
+- [reuse_hides_lost_region](rounds/reuse_hides_lost_region.md): Open: a reused summary delays the report of a lost region (**open**)
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
 - [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round
 - [second_reading_lost](rounds/second_reading_lost.md): A binding round counted the first of two readings of its window (**open**)
@@ -423,6 +426,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [view_change_waits](rounds/view_change_waits.md): The council protected a view that nobody would finish (partly fixed)
 - [vote_without_signers](rounds/vote_without_signers.md): Votes without signers accumulated in a collector
 - [wiped_device_acknowledges_locally](rounds/wiped_device_acknowledges_locally.md): A wiped device acknowledged under its installed manifest
+- [wrong_delta_passed_on](rounds/wrong_delta_passed_on.md): A summarizing member passed on a delta that it had not verified
 
 ## solvers
 

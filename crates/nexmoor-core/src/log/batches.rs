@@ -64,7 +64,7 @@ pub(super) struct HeldBatch {
     pub record_count: u32,
     absent_count: usize,
     arrival: Instant,
-    /// The delta with which it has arrived, unless every member has been sent that.
+    /// The delta with which it has arrived, if that yields its table and not every member has been sent it.
     pub unshared_delta: Option<Vec<u8>>,
 }
 
@@ -249,10 +249,13 @@ impl Batches {
         let Some(base) = runtime.find_decided_table(self.region).filter(|_| batch.round == self.round) else {
             return Verdict::Deferred;
         };
-        let table = match runtime.find_table(self.region, batch.table) {
-            Some(table) => table.clone(),
-            None => match self.apply_delta(&environment.mesh, base, batch, delta) {
-                Ok(table) => Arc::new(table),
+        // A signer fails the link to a neighbor that sends it a wrong delta, so this member passes on only one that it has applied.
+        let (apply_delta, is_unshared) =
+            (|| self.apply_delta(&environment.mesh, base, batch, delta), !is_for_every_member(delta));
+        let (table, is_passed_on) = match runtime.find_table(self.region, batch.table) {
+            Some(table) => (table.clone(), is_unshared && apply_delta().is_ok()),
+            None => match apply_delta() {
+                Ok(table) => (Arc::new(table), is_unshared),
                 Err(verdict) => return verdict,
             },
         };
@@ -284,7 +287,7 @@ impl Batches {
                 record_count,
                 absent_count,
                 arrival: runtime.environment.now,
-                unshared_delta: (!is_for_every_member(delta)).then(|| delta.to_vec()),
+                unshared_delta: is_passed_on.then(|| delta.to_vec()),
             });
         }
         Verdict::Done

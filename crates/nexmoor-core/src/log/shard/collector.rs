@@ -118,6 +118,8 @@ pub(super) struct ShardCollector {
     unconfirmed: Vec<Unconfirmed>,
     poll: Option<Poll>,
     pending: PendingRecords,
+    /// The devices whose latest record was dropped with a stream, and when. A storing member can hold only an earlier one.
+    dropped: BTreeMap<NodeId, Instant>,
     passed: BTreeMap<NodeId, Passed>,
     /// The reference once every certified batch is decided.
     predicted: Arc<Reference>,
@@ -140,6 +142,7 @@ impl ShardCollector {
             unconfirmed,
             poll: None,
             pending: PendingRecords::default(),
+            dropped: BTreeMap::new(),
             passed,
             predicted,
             receipts,
@@ -192,7 +195,8 @@ impl ShardCollector {
     fn insert_record(&mut self, context: &Context<'_>, signed: &Arc<Signed<Record>>, urgency: Urgency) {
         if self.pool.insert_record(&VerifiedRecord::Signed(signed.clone()), false) {
             self.unsent_since.get_or_insert(context.now);
-            self.pending.add_record(context.now, urgency, &context.times);
+            self.dropped.remove(&signed.content.node);
+            self.pending.add_record(context.now, signed.content.node, urgency, &context.times);
         }
     }
 
@@ -294,7 +298,9 @@ impl ShardCollector {
         let unconfirmed = self.unconfirmed.iter().flat_map(|unconfirmed| &unconfirmed.draft.batch.records);
         let on_way = BTreeSet::from_iter(unconfirmed.map(|record| record.node));
         let mut unheard = BTreeSet::new();
-        for node in context.nodes.iter().copied().filter(|node| !held.contains(*node)) {
+        self.dropped.retain(|_, time| context.window_start.is_some_and(|start| *time >= start));
+        let is_lacking = |node: &NodeId| !held.contains(*node) || self.dropped.contains_key(node);
+        for node in Vec::from_iter(context.nodes.iter().copied().filter(is_lacking)) {
             let passed = self.passed.get(&node).filter(|passed| passed.poll == Some((*round, *cycle)));
             match (self.pool.find_record(node), passed.map(|passed| passed.signed.clone())) {
                 (Some(record), _) if answers(record) => {}
@@ -409,10 +415,11 @@ impl ShardCollector {
             && self.get_open_poll().is_none()
             && self.get_uncertified_draft().is_none()
         {
-            self.pool.take_records(|pooled| !(context.is_window_reading)(&pooled.record));
+            let records = self.pool.take_records(|pooled| !(context.is_window_reading)(&pooled.record));
+            self.dropped.extend(records.iter().map(|record| (record.node, context.now)));
             self.pending.clear_records();
-            if !self.pool.is_empty() {
-                self.pending.add_record(context.now, Urgency::Reading, &context.times);
+            if let Some(record) = self.pool.list_records().next() {
+                self.pending.add_record(context.now, record.node, Urgency::Reading, &context.times);
             }
         }
     }

@@ -5,8 +5,8 @@
 
 use alloc::collections::VecDeque;
 
-use crate::Instant;
 use crate::time::Duration;
+use crate::{Instant, NodeId};
 
 /// The arrivals from which a stream's mean gap is computed.
 const SAMPLE_COUNT: usize = 16;
@@ -40,25 +40,28 @@ pub(super) struct BatchTimes {
     pub flush_time: Instant,
 }
 
-/// The times of the latest arrivals since a long pause, oldest first.
+/// The times and the devices of the latest arrivals since a long pause, oldest first.
 #[derive(Default)]
-struct Stream(VecDeque<Instant>);
+struct Stream(VecDeque<(Instant, NodeId)>);
 
 impl Stream {
-    fn record_arrival(&mut self, now: Instant, times: &BatchTimes) {
-        if self.0.back().is_some_and(|latest| now > *latest + times.max_stream_pause) {
-            self.0.clear();
+    /// Consecutive records of one device count once, so that a single device cannot hold back those of its shard.
+    fn record_arrival(&mut self, now: Instant, node: NodeId, times: &BatchTimes) {
+        match self.0.back() {
+            Some((latest, _)) if now > *latest + times.max_stream_pause => self.0.clear(),
+            Some((_, other)) if *other == node => return,
+            _ => {}
         }
         if self.0.len() == SAMPLE_COUNT {
             self.0.pop_front();
         }
-        self.0.push_back(now);
+        self.0.push_back((now, node));
     }
 
     /// Returns when the stream has ended unless a record arrives. Returns `None` for a burst and for rare arrivals.
     fn find_end(&self, times: &BatchTimes) -> Option<Instant> {
-        let latest = *self.0.get(SAMPLE_COUNT - 1)?;
-        let gap = (latest - *self.0.front()?) / (SAMPLE_COUNT as u32 - 1);
+        let latest = self.0.get(SAMPLE_COUNT - 1)?.0;
+        let gap = (latest - self.0.front()?.0) / (SAMPLE_COUNT as u32 - 1);
         let pause = (gap * END_GAP_COUNT).min(times.max_stream_pause);
         (pause > times.quiet_time && gap * MIN_GAP_COUNT <= times.max_stream_pause).then_some(latest + pause)
     }
@@ -75,11 +78,11 @@ pub(super) struct PendingRecords {
 }
 
 impl PendingRecords {
-    pub fn add_record(&mut self, now: Instant, urgency: Urgency, times: &BatchTimes) {
+    pub fn add_record(&mut self, now: Instant, node: NodeId, urgency: Urgency, times: &BatchTimes) {
         self.arrivals[urgency as usize].get_or_insert([now; 2])[1] = now;
-        self.all.record_arrival(now, times);
+        self.all.record_arrival(now, node, times);
         if urgency == Urgency::Client {
-            self.clients.record_arrival(now, times);
+            self.clients.record_arrival(now, node, times);
         }
     }
 
@@ -148,9 +151,9 @@ mod tests {
     /// Returns the records of `urgency` that arrive every `gap_ms`, from `start_s` until just before `end_s`.
     fn create_stream(urgency: Urgency, [start_s, end_s]: [u64; 2], gap_ms: usize) -> PendingRecords {
         let mut pending = PendingRecords::default();
-        (start_s * 1000..end_s * 1000)
-            .step_by(gap_ms)
-            .for_each(|time_ms| pending.add_record(Instant(time_ms * 1000), urgency, &TIMES));
+        (start_s * 1000..end_s * 1000).step_by(gap_ms).zip(1..).for_each(|(time_ms, node)| {
+            pending.add_record(Instant(time_ms * 1000), NodeId(node), urgency, &TIMES)
+        });
         pending
     }
 
@@ -173,7 +176,7 @@ mod tests {
         {
             let mut pending = create_stream(Urgency::Reading, [21, time_s], 400);
             assert!(pending.is_streaming(&TIMES));
-            pending.add_record(Instant(0) + SECOND * time_s as u32, urgency, &TIMES);
+            pending.add_record(Instant(0) + SECOND * time_s as u32, NodeId(0), urgency, &TIMES);
             assert_eq!(
                 (pending.is_streaming(&TIMES), find_close_time_ms(&pending)),
                 (false, Some(expected_ms))
@@ -185,14 +188,14 @@ mod tests {
     fn a_reading_long_after_a_window_continues_no_stream() {
         let mut pending = create_stream(Urgency::Reading, [0, 20], 300);
         pending.clear_records();
-        pending.add_record(Instant(0) + SECOND * 28, Urgency::Reading, &TIMES);
+        pending.add_record(Instant(0) + SECOND * 28, NodeId(0), Urgency::Reading, &TIMES);
         assert_eq!(find_close_time_ms(&pending), Some(29_000));
     }
 
     #[test]
     fn a_client_in_a_stream_waits_for_the_scheduled_round() {
         let mut pending = create_stream(Urgency::Reading, [21, 30], 400);
-        pending.add_record(Instant(0) + SECOND * 30, Urgency::Client, &TIMES);
+        pending.add_record(Instant(0) + SECOND * 30, NodeId(0), Urgency::Client, &TIMES);
         assert_eq!(pending.find_prompt_time(&TIMES), Some(TIMES.round_end));
     }
 

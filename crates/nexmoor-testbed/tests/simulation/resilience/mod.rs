@@ -30,6 +30,7 @@ mod sites;
 mod slow_radios;
 mod split_votes;
 mod standby_links;
+mod streams;
 
 use std::time::Duration;
 

@@ -3,14 +3,17 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use nexmoor_core::wire::{Item, PackedShardBatch, Reading, Record, ShardBatch, ShardHeader, pack_records};
+use nexmoor_core::wire::{
+    Batch, Item, PackedShardBatch, Reading, Record, Request, RequestBody, RoundTrigger, ShardBatch,
+    ShardHeader, Statement, Summary, pack_records,
+};
 use nexmoor_core::{NodeId, ZoneId};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{PERIOD_S, WINDOW_S, assert_total, create_regions, has_binding_answers, start_settled_mesh};
-use crate::schedules::injector::certify_statement;
+use crate::schedules::injector::{Injector, certify_statement};
 use crate::schedules::{
     SETTLE_S, drop_items, edit_items, get_total, inject_fault, observe_items, run_fresh_round,
 };
@@ -236,4 +239,45 @@ fn no_storing_member_passes_on_a_batch_that_waives_devices_outside_its_shard() {
     run_binding_round(&mut simulation, &nodes);
     assert_total(&mut simulation, 0..NODE_COUNT, 192.0);
     assert_eq!(copy_count.load(Ordering::Relaxed), 0);
+}
+
+/// A signer fails the link to a neighbor that sends it a wrong delta, so a member must not pass on one that it has not applied.
+#[test]
+fn a_summarizing_member_passes_on_no_wrong_delta_of_a_table_that_it_holds() {
+    const WRONG_DELTA: [u8; 300] = [255; 300];
+    let mut simulation = start_settled_mesh(&create_shards());
+    let mesh = simulation.get_mesh().clone();
+    let (region, sites) = (mesh.get_regions()[0], &mesh.get_first_configuration().regions[0]);
+    let (leader, summarizer) = (sites.0[0].members[0], sites.0[1].members[0]);
+    let relay = mesh.get_neighbors(summarizer)[0].node;
+    let injector = Injector::new(relay);
+    let (latest, is_passed_on) = (Arc::new(Mutex::new(None)), Arc::new(AtomicBool::new(false)));
+    let observed = (latest.clone(), is_passed_on.clone());
+    observe_items(&mut simulation, move |item| match item {
+        Item::Batch(_, delta) if *delta == WRONG_DELTA => observed.1.store(true, Ordering::Relaxed),
+        Item::Summary(summary, _) if summary.content.region == region => {
+            let Summary { round, table, batch, .. } = summary.content;
+            *observed.0.lock().unwrap() = batch.map(|header| Batch { round, region, table, header });
+        }
+        _ => {}
+    });
+    simulation.submit_parameter(relay, "limit", 2.0).unwrap();
+    run_fresh_round(&mut simulation, relay);
+    simulation.run_for(SETTLE_S);
+    injector.restore_filter(&mut simulation);
+
+    let mut batch = latest.lock().unwrap().unwrap();
+    batch.round = simulation.get_status(relay).unwrap().round.get_next();
+    (batch.header.is_full_poll, batch.header.trigger) = (false, RoundTrigger::Urgent);
+    batch.header.closed_ms = simulation.get_unix_time().as_millis() as u64;
+    let body = RequestBody::Offer { round: batch.round, region };
+    let request = Request { author: leader, statement: batch.get_digest(&mesh), body };
+    let items = [
+        Item::Batch(certify_statement(&simulation, batch, &sites.0[0].members), WRONG_DELTA.into()),
+        Item::Request(Injector::new(leader).sign_value(&simulation, request)),
+    ];
+    injector.send_items(&mut simulation, items.map(|item| (summarizer, item)));
+    simulation.run_for(SETTLE_S);
+    assert_eq!(*latest.lock().unwrap(), Some(batch), "the batch was not summarized");
+    assert!(!is_passed_on.load(Ordering::Relaxed));
 }

@@ -8,7 +8,9 @@ use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{MEAN, assert_total, create_regions, find_ordinary_device, get_answer, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault, isolate_nodes, observe_messages};
+use crate::schedules::{
+    SETTLE_S, acknowledge_input, get_total, inject_fault, isolate_nodes, observe_messages,
+};
 
 /// A mesh that has counted the input 5 of `device`, which is cut off since.
 struct Run {
@@ -181,6 +183,31 @@ fn a_region_is_missing_until_one_of_its_sites_returns() {
     run.assert_missing(&run.list_region_nodes());
     run.simulation.run_until(end_s);
     run.assert_total(&[run.device], 101.0);
+}
+
+/// A round without a full poll may reuse the summary of that region, which holds the input of its isolated device.
+#[test]
+fn an_input_counts_or_the_region_is_missing_while_all_of_its_sites_are_lost() {
+    for (kind, outage_s) in
+        [(FaultKind::Crash, 120.0), (FaultKind::Crash, Fault::NEVER_S), (FaultKind::WipeDisk, 0.0)]
+    {
+        let mut run = Run::start(&[0, 1, 2], kind.clone(), outage_s, Fault::NEVER_S);
+        let (end_s, observer, mut region) =
+            (run.simulation.get_time_s() + 120.0, run.observer, run.list_region_nodes());
+        region.sort_unstable();
+        run.simulation.submit_input(observer, &[2.0]).unwrap();
+        let is_answered = run.simulation.wait_until(2.0 * SETTLE_S, |mesh| {
+            get_total(mesh, observer) == Some(101.0) || get_answer(mesh, observer.0, MEAN).missing == region
+        });
+        assert!(is_answered, "{kind:?}: {:?}", get_answer(&run.simulation, observer.0, MEAN));
+        let is_wrong = |mesh: &Simulation| get_total(mesh, observer).is_some_and(|total| total != 101.0);
+        assert!(!run.simulation.wait_until(end_s - run.simulation.get_time_s(), is_wrong), "{kind:?}");
+        if outage_s == 120.0 {
+            run.assert_total(&[run.device], 101.0);
+        } else {
+            assert_eq!(get_answer(&run.simulation, observer.0, MEAN).missing, region, "{kind:?}");
+        }
+    }
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn repetitions_do_not_keep_a_slow_radio_saturated_after_faults() {
 
 #[test]
 fn a_slow_radio_recovers_under_a_short_period() {
-    get_seeds(1..9).for_each(|seed| assert_recovery(16, 30.0, seed));
+    get_seeds(1..60).for_each(|seed| assert_recovery(16, 30.0, seed));
 }
 
 #[test]

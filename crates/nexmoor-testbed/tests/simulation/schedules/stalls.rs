@@ -87,15 +87,14 @@ fn known_issue_no_outcome_arrives_while_a_proposer_with_a_fast_disk_needs_slow_o
     assert_outcome_with_slow_disks(4, 2..4);
 }
 
-#[test]
-fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
+/// Restarts one device `count` times. Returns for each restart whether the budget has postponed its round, and its time to settle.
+fn run_restarts(count: usize, rounds_per_device: Option<u16>) -> Vec<(bool, f64)> {
     let mut scenario = crate::support::create_ring(16).add_readings(0, |_| vec![1.0]);
     scenario.deployment.layout.cell_size = 2;
     let policy = &mut scenario.deployment.workflow.policy;
     // As in a large mesh, three rounds do not fit into the deadline.
     (policy.region_size, policy.period, policy.deadline) = (0, policy.period * 60, policy.deadline / 3);
-    // The airtime budget runs out before that of the device.
-    policy.rounds_per_device = 24;
+    policy.rounds_per_device = rounds_per_device.unwrap_or(policy.rounds_per_device);
     let options = SimulationOptions { traces_timers: true, ..SimulationOptions::new(1) };
     let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(1)).unwrap();
     let mut simulation = Simulation::with_channel(&scenario, plan, options, None).unwrap();
@@ -104,7 +103,7 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
     simulation.take_timer_expiries();
     let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
     let node = simulation.get_mesh().get_nodes().find(|node| !proposers[..2].contains(node)).unwrap();
-    let restarts = [(); 24].map(|()| {
+    let restarts = (0..count).map(|_| {
         let start_s = simulation.get_time_s();
         inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
         simulation.run_for(0.2);
@@ -114,6 +113,23 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
             expiries.any(|expiry| (expiry.node, expiry.timer) == (proposers[0], Timer::RoundAdmission));
         (is_postponed, simulation.get_time_s() - start_s)
     });
+    restarts.collect()
+}
+
+#[test]
+fn nine_restarts_settle_promptly_up_to_the_first_beyond_a_budget() {
+    let restarts = run_restarts(9, None);
+    let last_index = restarts.iter().position(|(is_postponed, _)| *is_postponed).unwrap_or(8);
+    assert!(
+        last_index > 0 && restarts[..=last_index].iter().all(|(_, time_s)| *time_s < 10.0),
+        "{restarts:?}"
+    );
+}
+
+#[test]
+fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
+    // The airtime budget runs out before that of the device.
+    let restarts = run_restarts(24, Some(24));
     // The wait for other triggers is a fifth of the deadline, and the wait for the budget several deadlines.
     let first_postponed = restarts.iter().position(|(is_postponed, _)| *is_postponed).unwrap_or(0);
     assert!(

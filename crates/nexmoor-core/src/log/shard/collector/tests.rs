@@ -22,6 +22,7 @@ struct Fixture {
     collector: ShardCollector,
     mesh: Arc<Mesh>,
     unreachable: Option<NodeId>,
+    window_start: Instant,
 }
 
 fn create_record(node: u32, sequence: u32) -> Record {
@@ -34,7 +35,7 @@ impl Fixture {
     /// Returns a collector whose poll waits for the first three devices.
     fn new() -> Self {
         let (collector, mesh) = (ShardCollector::new(ZoneId::ROOT), Environment::for_ring(5).mesh);
-        let mut fixture = Self { collector, mesh, unreachable: None };
+        let mut fixture = Self { collector, mesh, unreachable: None, window_start: Instant(0) };
         fixture.start_poll(0, 1, &[4]);
         fixture
     }
@@ -45,7 +46,8 @@ impl Fixture {
             node: NODES[0],
             nodes: &NODES,
             field_count: 1,
-            window_start: (time_s < 20).then_some(Instant(0)),
+            window_start: Some(self.window_start)
+                .filter(|start| time_s * SECOND_US < start.0 + 20 * SECOND_US),
             has_replicas: true,
             polls_provisional: true,
             times: BatchTimes {
@@ -256,4 +258,30 @@ fn a_poll_fetches_its_reference_only_if_the_earlier_batches_do_not_predict_it() 
             .is_some()
     });
     assert_eq!(lacking, [false, true]);
+}
+
+/// Returns a collector without a poll, to which `nodes` have sent 16 readings in turn, one in each second from 40 s.
+fn create_stream(nodes: core::ops::Range<u32>) -> Fixture {
+    let mut fixture = Fixture { collector: ShardCollector::new(ZoneId::ROOT), ..Fixture::new() };
+    for (time_s, node) in (40..56).zip(nodes.cycle()) {
+        let mut record = create_record(node, time_s);
+        record.input.iter_mut().for_each(|input| input.reading = Reading::new(None, time_s.into()));
+        assert!(fixture.send_record(time_s.into(), record));
+    }
+    fixture
+}
+
+#[test]
+fn the_records_of_one_device_are_no_stream() {
+    let is_held = [0..1, 0..3].map(|nodes| create_stream(nodes).poll_batch(56).is_none());
+    assert_eq!(is_held, [false, true]);
+}
+
+/// The storing leader holds an earlier record of device 1, from a batch that has reached it after the start of the window.
+#[test]
+fn a_poll_asks_a_device_whose_record_was_dropped_although_the_storing_leader_holds_an_earlier_one() {
+    let mut fixture = Fixture { window_start: Instant(56 * SECOND_US), ..create_stream(0..3) };
+    fixture.start_poll(56, 2, &[1, 4]);
+    assert!(fixture.collector.pool.is_empty());
+    assert_eq!(fixture.collector.get_poll().unwrap().unheard, [0, 1, 2, 3].map(NodeId).into());
 }
