@@ -445,10 +445,12 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [coupled_error_is_lost](solvers/coupled_error_is_lost.md): The error of a coupled processor was lost
 - [custom_allocation_ignores_caps](solvers/custom_allocation_ignores_caps.md): An allocation with a custom cost ignored caps.csv
 - [empty_root_disks_lose_binding_heads](solvers/empty_root_disks_lose_binding_heads.md): Empty disks in a root cost a cycle's binding heads (fixed)
+- [false_task_stops_other_units](solvers/false_task_stops_other_units.md): One false task stopped the iterations of other stages for many rounds
 - [fixed_head_penalty_row](solvers/fixed_head_penalty_row.md): A penalty row kept every head partial
 - [gossip_mean_with_downstream_stage](solvers/gossip_mean_with_downstream_stage.md): A gossip mean that nearly cancels was late if another stage read it
 - [gradient_tracking_single_device](solvers/gradient_tracking_single_device.md): Gradient tracking never moved on a single device
 - [hung_root_disks_stop_jacobi](solvers/hung_root_disks_stop_jacobi.md): Three hung disks in a root kept `jacobi` partial in every cycle
+- [iterate_tag_returns_to_binding_round](solvers/iterate_tag_returns_to_binding_round.md): The tag of an iteration could return to an earlier round
 - [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
 - [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)
 - [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled (**open**)

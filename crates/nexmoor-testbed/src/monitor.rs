@@ -5,6 +5,7 @@
 //! its own tags, so only an honest publisher is held to that. A version starts with its round, but the rest of it
 //! must not decrease either, whatever happens to the publisher's disk and clock. A binding round's iteration goes on
 //! beside those of later rounds, so the binding rounds form one such sequence and the other rounds another.
+//! Only a binding round may go on like that, so no value of another round may follow one of a later binding round.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -103,7 +104,7 @@ impl VersionMonitor {
 
     fn check_samples(
         &self,
-        sequence @ (stage_index, _): Sequence,
+        sequence @ (stage_index, is_binding): Sequence,
         unit: u32,
         serial: u64,
         samples: &[Sample<'_>],
@@ -115,7 +116,9 @@ impl VersionMonitor {
             let is_violation = |(used, used_serial): &((Round, Version), u64)| {
                 version < used || version.1 < used.1 || (version == used && *is_new && *used_serial == serial)
             };
-            if let Some((used, used_serial)) = used.filter(is_violation) {
+            let later_binding = (observations.versions.get(&((stage_index, true), unit, *peer, *publisher)))
+                .filter(|((round, _), _)| !is_binding && *round > version.0);
+            if let Some((used, used_serial)) = used.filter(is_violation).or(later_binding.copied()) {
                 observations.violations.push(Violation {
                     publisher: *publisher,
                     is_same_iteration: used_serial == serial,
@@ -258,6 +261,10 @@ impl Algorithm for MonitoredAlgorithm {
         self.inner.predict_result(context, query)
     }
 
+    fn has_shard_units(&self) -> bool {
+        self.inner.has_shard_units()
+    }
+
     fn prepare_unit(
         &self,
         context: &Context<'_>,
@@ -382,5 +389,24 @@ mod tests {
             monitor.check_samples((0, true), 0, serial, &[sample]);
         }
         assert_eq!(monitor.take_violations(|_| false).len(), 1);
+    }
+
+    #[test]
+    fn only_a_binding_round_goes_on_beside_a_later_round() {
+        let (monitor, value) = (VersionMonitor::default(), &Payload::default());
+        let steps = [(1, true, 0), (2, false, 0), (1, true, 0), (3, true, 0), (2, false, 1)];
+        for (sequence, (round, is_binding, expected_count)) in (0..).zip(steps) {
+            let version = (Round(round), Version { incarnation: 1, sequence });
+            let sample = Sample {
+                peer: 1,
+                publisher: NodeId(1),
+                version,
+                age: Default::default(),
+                is_new: true,
+                value,
+            };
+            monitor.check_samples((0, is_binding), 0, round, &[sample]);
+            assert_eq!(monitor.take_violations(|_| false).len(), expected_count, "step {sequence}");
+        }
     }
 }

@@ -265,6 +265,12 @@ pub trait Algorithm: Send + Sync {
         None
     }
 
+    /// Returns whether every iteration of this stage has [`Placement::Shard`](super::Placement::Shard). Tasks are not
+    /// certified, so a host ignores those of any other stage.
+    fn has_shard_units(&self) -> bool {
+        false
+    }
+
     /// With [`Placement::Shard`](super::Placement::Shard): returns what the host of `shard` needs of its devices `members`.
     /// It is sent over the radio, and a corrupt site member can substitute any valid payload.
     fn prepare_unit(

@@ -249,6 +249,10 @@ impl<T: Real> Algorithm for TransientSolve<T> {
         self.solver.predict_result(context, query)
     }
 
+    fn has_shard_units(&self) -> bool {
+        self.solver.has_shard_units()
+    }
+
     fn prepare_unit(
         &self,
         context: &Context<'_>,

@@ -46,15 +46,21 @@ pub(crate) struct Hosting {
     tasks: Tasks,
     /// The samples that have not been published as tags, each with the index of its stage.
     new_estimates: Vec<(usize, Vec<f64>)>,
+    /// The round of each stage's latest sample, by stage index.
+    estimate_rounds: BTreeMap<usize, Round>,
 }
 
 impl HostState {
     /// Returns whether this device may run the units of `round`, and from now on refuses those of the rounds that it ends.
     ///
     /// A unit of an earlier round would receive nothing, and would publish higher versions than the later round's.
-    fn enter_round(&mut self, round: Round, is_binding: bool) -> bool {
-        self.inboxes[..=usize::from(is_binding)].iter_mut().for_each(|inbox| inbox.set_min_round(round));
-        self.inboxes[usize::from(is_binding)].get_min_round() == round
+    /// The round of a task (`is_task`) is not certified, so it ends only the units of shards.
+    fn enter_round(&mut self, round: Round, is_binding: bool, is_task: bool) -> bool {
+        let (task_index, binding_index) = (usize::from(is_task), usize::from(is_binding));
+        for inboxes in &mut self.inboxes[task_index..] {
+            inboxes[..=binding_index].iter_mut().for_each(|inbox| inbox.set_min_round(round));
+        }
+        self.inboxes[task_index][binding_index].get_min_round() == round
     }
 }
 
@@ -65,8 +71,11 @@ impl Hosting {
     }
 
     /// Stores an authenticated value.
-    pub fn handle_iterate(&mut self, now: Instant, iterate: &Iterate, is_routed: bool) {
-        self.state.inboxes[usize::from(iterate.is_binding)].insert_value(now, iterate, is_routed);
+    pub fn handle_iterate(&mut self, environment: &Environment, iterate: &Iterate, is_routed: bool) {
+        let stage = environment.stages.get(usize::from(iterate.stage_index));
+        let inboxes =
+            &mut self.state.inboxes[usize::from(stage.is_some_and(|stage| stage.has_shard_units()))];
+        inboxes[usize::from(iterate.is_binding)].insert_value(environment.now, iterate, is_routed);
     }
 
     /// Returns when the receiving unit of `iterate` may update. That is after `now`, so that the values which are queued
@@ -147,6 +156,16 @@ impl Hosting {
         self.hosted.units.values().filter_map(|unit| unit.estimate.as_ref())
     }
 
+    /// Queues a sample for its tag, unless a later round has had one. The tag's value does not state its round.
+    fn queue_estimate(&mut self, round: Round, stage_index: usize, estimate: Option<Vec<f64>>) {
+        let latest_round = self.estimate_rounds.entry(stage_index).or_default();
+        if let Some(values) = estimate.filter(|_| round >= *latest_round) {
+            *latest_round = round;
+            self.new_estimates.retain(|(index, _)| *index != stage_index);
+            self.new_estimates.push((stage_index, values));
+        }
+    }
+
     /// Returns a new sample as a JSON array, with its tag `iterate:STAGE`.
     pub fn poll_tag_value(&mut self, mesh: &Mesh) -> Option<(String, TagValue)> {
         let (stage_index, values) = self.new_estimates.pop()?;
@@ -165,7 +184,7 @@ impl Hosting {
     ) {
         let (round, is_binding) = (evaluator.header.round, evaluator.header.binding_cycle.is_some());
         // A site member may be rounds ahead of its own outcome.
-        if !self.state.enter_round(round, is_binding) {
+        if !self.state.enter_round(round, is_binding, false) {
             return;
         }
         for (stage_index, phase) in evaluator.list_phases() {
@@ -213,7 +232,7 @@ impl Hosting {
                     && plan.placement.is_per_device()
                     && unit.sample_estimate(&mut runtime.environment, &context, build)
                 {
-                    self.new_estimates.extend(unit.estimate.clone().map(|values| (stage_index, values)));
+                    self.queue_estimate(round, stage_index, unit.estimate.clone());
                 }
                 self.hosted.units.insert(key, unit);
             }
@@ -227,8 +246,11 @@ impl Hosting {
             let is_new = core::mem::take(&mut held.is_new);
             let (mesh, UnitTask { round, shard, operand, .. }, phase) =
                 (runtime.environment.mesh.clone(), &*held.task, &held.phase);
-            let Some(plan) =
-                phase.query.iteration.as_ref().filter(|_| self.state.enter_round(*round, key.is_binding))
+            let Some(plan) = phase
+                .query
+                .iteration
+                .as_ref()
+                .filter(|_| self.state.enter_round(*round, key.is_binding, true))
             else {
                 continue;
             };
@@ -301,5 +323,29 @@ impl Hosting {
             }
         }
         self.advance_tasks(runtime, &mut previous, outcomes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_round_of_a_task_ends_only_the_units_of_shards() {
+        let mut state = HostState::default();
+        assert!(state.enter_round(Round(17), true, true));
+        assert!(state.enter_round(Round(2), true, false) && state.enter_round(Round(3), false, false));
+        assert!(!state.enter_round(Round(3), false, true));
+        assert!(state.enter_round(Round(18), true, false));
+        assert!(!state.enter_round(Round(17), true, true));
+    }
+
+    #[test]
+    fn a_tag_gets_no_sample_of_the_binding_round_after_one_of_a_later_round() {
+        let mut hosting = Hosting::default();
+        for (round, stage_index) in [(7, 0), (8, 0), (7, 0), (7, 1)] {
+            hosting.queue_estimate(Round(round), stage_index, Some(alloc::vec![round as f64]));
+        }
+        assert_eq!(hosting.new_estimates, [(0, alloc::vec![8.0]), (1, alloc::vec![7.0])]);
     }
 }

@@ -1,6 +1,6 @@
 //! The shards' units that storing sites have asked this device to host.
 //!
-//! A task is not certified, so it can spoil only a check. It ends with its stage, or once its author stops repeating it.
+//! A task is not certified, so it must affect only the shards' units, whose result is checked. It ends with its stage, or once its author stops repeating it.
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
@@ -86,10 +86,11 @@ impl Tasks {
     ) -> Result<ZoneId, Verdict> {
         let Environment { mesh, node, now, timing, stages, .. } = &runtime.environment;
         let plan = task.query.iteration.as_ref().filter(|plan| plan.placement == Placement::Shard);
-        let is_well_formed = usize::from(task.stage_index) < stages.len()
-            && mesh.find_shard_index(task.shard).is_some()
-            && task.operand.is_valid()
-            && task.query.data.is_valid();
+        let is_well_formed =
+            stages.get(usize::from(task.stage_index)).is_some_and(|stage| stage.has_shard_units())
+                && mesh.find_shard_index(task.shard).is_some()
+                && task.operand.is_valid()
+                && task.query.data.is_valid();
         let (plan, region) =
             (plan.filter(|_| is_well_formed).ok_or(Verdict::Done)?, mesh.get_shard_region(task.shard));
         let is_assigned = runtime.get_chain().list_configurations(mesh).any(|(_, configuration)| {

@@ -31,8 +31,8 @@ const MAX_BUDGET_REFILL_TIME: Duration = Duration::from_secs(540);
 /// What the units of one device share.
 #[derive(Default)]
 pub(super) struct HostState {
-    /// By whether the round is binding.
-    pub inboxes: [Inbox; 2],
+    /// By whether the units are those of shards, and then by whether the round is binding.
+    pub inboxes: [[Inbox; 2]; 2],
     /// The version of the latest value.
     pub version: Version,
     /// The first round that was decided after this boot began.
@@ -198,8 +198,10 @@ impl Unit {
         host: &HostState,
         RunningPhase { phase, plan, .. }: &RunningPhase<'_>,
     ) -> bool {
-        let (environment, inbox) =
-            (&mut runtime.environment, &host.inboxes[usize::from(self.key.is_binding)]);
+        let (environment, inbox) = (
+            &mut runtime.environment,
+            &host.inboxes[usize::from(plan.placement == Placement::Shard)][usize::from(self.key.is_binding)],
+        );
         let is_usable = |held: &&Received| {
             !held.is_routed
                 || !self.has_restarted(host, plan)
@@ -257,7 +259,8 @@ impl Unit {
         let (round, has_restarted, node) =
             (self.round, self.has_restarted(host, plan), runtime.environment.node);
         let UnitKey { is_binding, stage_index, number } = self.key;
-        let inbox = &mut host.inboxes[usize::from(is_binding)];
+        let inbox =
+            &mut host.inboxes[usize::from(plan.placement == Placement::Shard)][usize::from(is_binding)];
         for peer in &mut self.peers {
             let units = [number, peer.unit];
             let received = inbox.find_value(round, peer.host, stage_index, [peer.unit, number]);

@@ -172,6 +172,10 @@ impl BlockJacobi {
         self.build_query(attempt, self.compute_timeout_hops(mesh, 0), Vec::new())
     }
 
+    pub fn has_shard_units(&self) -> bool {
+        self.plan.decomposition.has_shard_units
+    }
+
     /// Returns the varying part at the rows of `shard`, each divided by its diagonal entry.
     pub fn prepare_unit(
         &self,

@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::manifest::Setting;
-use nexmoor_core::wire::{Item, OutcomePiece, RequestBody};
-use nexmoor_core::{Answer, NodeId, Reason};
+use nexmoor_core::stage::{IterationPlan, Payload, Placement, Query};
+use nexmoor_core::wire::{Envelope, Item, Message, OutcomePiece, RequestBody, Signed, UnitTask};
+use nexmoor_core::{Answer, NodeId, Reason, Round};
 use nexmoor_testbed::check::{CheckOptions, check_history};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
@@ -14,7 +15,8 @@ use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{GROUNDWATER, SHARE, generate_with, get_answer, has_binding_answers};
-use crate::schedules::{SETTLE_S, drop_items, inject_fault, observe_items};
+use crate::schedules::injector::Injector;
+use crate::schedules::{SETTLE_S, drop_items, edit_messages, inject_fault, observe_items};
 
 const WINDOW_S: f64 = 5.0;
 
@@ -208,4 +210,68 @@ fn an_iteration_holds_back_neither_the_allocation_nor_a_later_round() {
             "unit {unit}: {fetch_count:?} frames with a fetch"
         );
     }
+}
+
+/// The storing leader applies `edit` to each task that it sends, and signs the result.
+fn assert_false_tasks_change_no_answer(edit: fn(&mut UnitTask)) {
+    let scenario = create_scenario(100, "shard");
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(WINDOW_S);
+    let mesh = simulation.get_mesh().clone();
+    let leader = mesh.get_first_configuration().regions[0].0[0].members[0];
+    let key = simulation.get_plan().device_keys[leader.to_index()].to_signing_key();
+    edit_messages(&mut simulation, [leader], move |message| {
+        if let Message::Routed(Envelope { item: Item::Request(signed), .. }) = message {
+            let mut request = signed.content.clone();
+            if let RequestBody::HostUnit(task) = &mut request.body {
+                edit(Arc::make_mut(task));
+                *signed = Arc::new(Signed::sign(&mesh, &key, request));
+            }
+        }
+        true
+    });
+    assert_settled(&scenario, &mut simulation, Some(leader));
+}
+
+#[test]
+fn a_task_with_a_false_operand_changes_no_answer() {
+    assert_false_tasks_change_no_answer(|task| {
+        let index = task.operand.bytes.len() / 2;
+        task.operand.bytes[index] ^= 0x55;
+    });
+}
+
+#[test]
+fn a_task_with_a_malformed_operand_changes_no_answer() {
+    assert_false_tasks_change_no_answer(|task| task.operand = Payload::default());
+}
+
+#[test]
+fn a_task_of_a_future_round_changes_no_answer() {
+    assert_false_tasks_change_no_answer(|task| task.round.0 += 10);
+}
+
+/// See `journal/bugs/solvers/false_task_stops_other_units.md`.
+#[test]
+fn a_task_for_a_stage_without_shard_units_is_ignored() {
+    let scenario = create_scenario(12, "device");
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(WINDOW_S - 1.0);
+    let mesh = simulation.get_mesh().clone();
+    let corrupt_node = mesh.get_first_configuration().regions[0].0[0].members[4];
+    let plan = IterationPlan { placement: Placement::Shard, timeout_hops: 100, moves: Vec::new() };
+    let task = UnitTask {
+        round: Round(10),
+        binding_cycle: Some(u64::MAX),
+        stage_index: GROUNDWATER as u16,
+        shard: mesh.get_shards()[0],
+        query: Query { data: Payload::default(), iteration: Some(plan) },
+        other_hosts: Vec::new(),
+        operand: Payload::default(),
+    };
+    let neighbors = Vec::from_iter(mesh.get_neighbors(corrupt_node).iter().map(|neighbor| neighbor.node));
+    let injector = Injector::new(corrupt_node);
+    injector.restore_filter(&mut simulation);
+    injector.send_request(&mut simulation, &neighbors, RequestBody::HostUnit(Arc::new(task)));
+    assert_eq!(assert_settled(&scenario, &mut simulation, Some(corrupt_node)), "jacobi");
 }

@@ -120,13 +120,17 @@ fn an_iteration_outlives_the_restart_of_its_whole_site() {
 
 /// Returns a mesh that has settled a binding round with the solver `method`, and stays connected without its collecting site.
 fn start_dense_mesh(method: &str, seed: u64) -> Simulation {
+    finish_iteration(create_dense_mesh(method, seed))
+}
+
+fn create_dense_mesh(method: &str, seed: u64) -> Simulation {
     let options = GenerateOptions {
         topology: Some(Topology::Dense),
         cycle_count: 1,
         ..GenerateOptions::new(Kind::Calm, 40, 1)
     };
     let scenario = generate_with(options, &[("groundwater.method", method)]);
-    finish_iteration(Simulation::new(&scenario, seed).unwrap())
+    Simulation::new(&scenario, seed).unwrap()
 }
 
 /// Crashes a whole site after a binding iteration, and restarts another device. With `is_site_replaced`, a round replaces
@@ -153,6 +157,36 @@ fn check_restart_after_site_failure(seed: u64, is_site_replaced: bool) {
 #[test]
 fn an_iteration_outlives_the_death_of_its_whole_site() {
     check_restart_after_site_failure(1, true);
+}
+
+/// The leader of the first site alters each copy of the iteration's values that it serves.
+#[test]
+fn a_false_copy_of_the_details_is_replaced_by_that_of_another_member() {
+    use nexmoor_core::wire::{Envelope, Item, Message};
+
+    let mut simulation = create_dense_mesh("block_jacobi", 1);
+    simulation.run_for(1.0);
+    let (mesh, members) = (simulation.get_mesh().clone(), list_site_members(&simulation, 0));
+    crate::schedules::edit_messages(&mut simulation, [members[0]], |message| {
+        if let Message::Routed(Envelope { item: Item::Details(_, _, details), trail, .. }) = message
+            && trail.is_empty()
+        {
+            for detail in details.values_mut().map(std::sync::Arc::make_mut) {
+                detail.reals.iter_mut().for_each(|value| *value += 1.0);
+                detail.bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+            }
+        }
+        true
+    });
+    let mut simulation = finish_iteration(simulation);
+    let device = mesh.get_nodes().find(|node| !mesh.get_first_configuration().has_member(*node)).unwrap();
+    let expected_heads = get_binding_answer(&simulation, device, GROUNDWATER);
+    inject_fault(&mut simulation, FaultKind::Crash, &members, PERIOD_S);
+    restart_nodes(&mut simulation, &[device]);
+    assert!(
+        simulation
+            .wait_until(SETTLE_S, |mesh| get_binding_answer(mesh, device, GROUNDWATER) == expected_heads)
+    );
 }
 
 #[test]
