@@ -463,6 +463,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [power_method_pause_not_converged](solvers/power_method_pause_not_converged.md): The power method does not converge after one pause
 - [reducer_context_is_empty](solvers/reducer_context_is_empty.md): A reducer's map saw an empty context
 - [reducer_nan_term_dropped](solvers/reducer_nan_term_dropped.md): A reducer's NaN term was dropped
+- [restarted_host_loses_its_unit](solvers/restarted_host_loses_its_unit.md): A restarted host lost its unit, and the iteration ran out of airtime
 - [root_below_iteration_quorum](solvers/root_below_iteration_quorum.md): A root with five live members lost the binding heads of an iteration
 - [scaled_rows_called_singular](solvers/scaled_rows_called_singular.md): A matrix with rows of very different scales was called singular
 - [small_coefficient_partial](solvers/small_coefficient_partial.md): One tiny feature keeps a whole `admm` stage partial (**open**)

@@ -104,7 +104,7 @@ fn assert_settles(simulation: &mut Simulation, expected: &[Vec<f64>]) {
     assert_accurate(|index| get_answer(simulation, index, 0), expected);
 }
 
-/// As [`assert_settles`] for the binding round, whose iteration may leave no airtime for that of a later round.
+/// As [`assert_settles`] for the binding round.
 #[track_caller]
 fn assert_binding_round_settles(simulation: &mut Simulation, expected: &[Vec<f64>]) {
     fn find_answer(simulation: &Simulation, index: u32) -> Option<&Answer> {

@@ -82,7 +82,9 @@ fn cola_finds_a_sparse_optimum_through_restarts() {
     );
     let settings =
         format!("processor = 'cola'\ncolumn = ['a', 'b']\ntarget = [3, 4]\nridge = {ridge}\nlasso = {lasso}");
-    crate::assert_binding_round_settles(&mut start_with_restarts(&settings, 1), &elements);
+    let mut simulation = start_with_restarts(&settings, 1);
+    crate::assert_binding_round_settles(&mut simulation, &elements);
+    assert_settles(&mut simulation, &elements);
 }
 
 #[test]

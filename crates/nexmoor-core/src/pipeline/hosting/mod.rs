@@ -101,6 +101,9 @@ impl Hosting {
                 .any(|(_, configuration)| configuration.get_sites(mesh, region).contains(header.author))
         {
             self.state.insert_request((stage_index, region, header.author), header.statement);
+            if header.is_repetition {
+                self.state.repeated_request = Some((header.statement, runtime.environment.now));
+            }
         }
     }
 

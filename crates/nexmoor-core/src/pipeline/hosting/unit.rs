@@ -42,6 +42,8 @@ pub(super) struct HostState {
     /// By stage index, region and member: the latest two phases whose commits it has asked for, each with the request's serial.
     commit_requests: BTreeMap<(usize, ZoneId, NodeId), [(Digest, u64); 2]>,
     request_serial: u64,
+    /// The phase and the arrival of the latest repeated request for commits.
+    pub repeated_request: Option<(Digest, Instant)>,
 }
 
 impl HostState {
@@ -120,6 +122,8 @@ pub(super) struct Unit {
     pub iteration: Result<Box<dyn Iteration>, StageError>,
     peers: Vec<Peer>,
     phase: Digest,
+    /// Whether the unit has started in `phase`.
+    is_first_phase: bool,
     /// When to commit without convergence, at the latest.
     deadline: Instant,
     commit: Option<SentCommit>,
@@ -148,6 +152,7 @@ impl Unit {
             iteration,
             peers: Vec::new(),
             phase: Digest::default(),
+            is_first_phase: true,
             deadline: Instant::NEVER,
             commit: None,
             published: BTreeMap::new(),
@@ -182,6 +187,7 @@ impl Unit {
             .collect();
         (self.deadline, self.commit) =
             (environment.now + environment.timing.get_timeout(plan.timeout_hops), None);
+        self.is_first_phase = self.phase == Digest::default();
         (self.phase, self.is_update_pending, self.next_update) = (phase.id, true, environment.now);
     }
 
@@ -364,8 +370,16 @@ impl Unit {
             // Hosts learn of the phase at different times, and the collecting leader waits for a whole timeout longer.
             self.deadline + runtime.environment.timing.get_phase_timeout() / 2
         };
+        // A restarted host has begun its first timeout later than the others. A site asks again once most of those have committed,
+        // and then soon moves a silent unit, whose routed values slow down every later attempt.
+        let is_overdue = running.plan.placement == Placement::Device
+            && self.is_first_phase
+            && self.has_restarted(host, running.plan)
+            && host
+                .repeated_request
+                .is_some_and(|(phase, arrival)| phase == self.phase && arrival > self.start);
         if self.commit.is_none()
-            && (is_converged || runtime.environment.poll_deadline(Timer::UnitCommit, deadline))
+            && (is_converged || is_overdue || runtime.environment.poll_deadline(Timer::UnitCommit, deadline))
         {
             self.commit = self.sign_commit(&runtime.environment, host);
         }

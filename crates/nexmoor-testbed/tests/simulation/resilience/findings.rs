@@ -104,7 +104,11 @@ fn a_history_is_valid_when_wrong_clocks_bind_a_cycle_before_the_run() {
 
 #[test]
 fn a_restart_during_an_iteration_is_confirmed_before_it_ends_and_keeps_the_binding_round() {
-    let scenario = create_irrigation(Topology::Grid, 25, &[("groundwater.method", "jacobi")]);
+    let scenario = create_irrigation(
+        Topology::Grid,
+        25,
+        &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")],
+    );
     let (mut simulation, node) = (Simulation::new(&scenario, 1).unwrap(), NodeId(0));
     assert!(simulation.wait_until(SETTLE_S, |mesh| has_reason(mesh, node, 1, None)));
     let round = simulation.get_agent(node).unwrap().get_answers()[1].round;
@@ -119,7 +123,11 @@ fn a_restart_during_an_iteration_is_confirmed_before_it_ends_and_keeps_the_bindi
 
 #[test]
 fn an_iteration_recovers_from_a_restart_of_all_devices() {
-    let scenario = create_irrigation(Topology::Robust, 6, &[("groundwater.method", "jacobi")]);
+    let scenario = create_irrigation(
+        Topology::Robust,
+        6,
+        &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")],
+    );
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_until(20.0);
     assert!(simulation.is_mesh_settled());

@@ -162,7 +162,8 @@ fn a_late_outcome_does_not_restart_the_unit_of_an_earlier_round() {
         corrupt_fraction: Some(0.0),
         ..GenerateOptions::new(Kind::Calm, 9, 1)
     };
-    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let scenario =
+        generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_until(60.0);
     let mesh = simulation.get_mesh().clone();
@@ -207,7 +208,8 @@ fn a_restarted_host_uses_no_value_that_waited_on_a_failed_link() {
         corrupt_fraction: Some(0.0),
         ..GenerateOptions::new(Kind::Calm, 9, 1)
     };
-    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let scenario =
+        generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]);
     let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
     let host = mesh.get_first_configuration().regions[0].list_members()[1];
     for publisher in mesh.get_neighbors(host).iter().map(|neighbor| neighbor.node) {

@@ -44,8 +44,11 @@ fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
         corrupt_fraction: Some(0.0),
         ..GenerateOptions::new(Kind::Calm, 9, 1)
     };
-    let mut simulation =
-        Simulation::new(&generate_with(options, &[("groundwater.method", "jacobi")]), 1).unwrap();
+    let mut simulation = Simulation::new(
+        &generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]),
+        1,
+    )
+    .unwrap();
     let mesh = simulation.get_mesh().clone();
     let configuration = mesh.get_first_configuration();
     let proposers = configuration.list_proposers();

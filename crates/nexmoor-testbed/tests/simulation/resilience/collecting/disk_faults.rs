@@ -96,7 +96,8 @@ fn an_iteration_settles_after_the_writes_of_three_root_members_hang() {
         corrupt_fraction: Some(0.0),
         ..GenerateOptions::new(Kind::Valley, 40, 1)
     };
-    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let scenario =
+        generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_until(119.0);
     let members = simulation.get_mesh().get_first_configuration().roots[0].members.clone();

@@ -93,7 +93,10 @@ fn assert_restarted_host_gets_allocation(submitter: NodeId, delay_s: f64) -> Sim
 
 /// Restarts device 8 during the binding iteration, and calls `send_request` after `delay_s`.
 fn assert_allocation_after_request(delay_s: f64, send_request: impl FnOnce(&mut Simulation)) -> Simulation {
-    let (mut simulation, host) = (start_calm_mesh(20, &[("groundwater.method", "jacobi")], false), NodeId(8));
+    let (mut simulation, host) = (
+        start_calm_mesh(20, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")], false),
+        NodeId(8),
+    );
     let has_allocation = |mesh: &Simulation| {
         let answer = mesh.get_agent(host).and_then(|agent| agent.get_binding_answers().get(SHARE));
         answer.is_some_and(|answer| answer.reason.is_none())
