@@ -194,6 +194,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [absent_device_unbilled](ledger/absent_device_unbilled.md): An absent device's water was not billed
 - [concluding_iteration_not_recorded](ledger/concluding_iteration_not_recorded.md): A power failure at the end of an iteration lost the cycle
 - [dead_device_billed](ledger/dead_device_billed.md): A device that failed in the input window was billed
+- [endless_health_pages](ledger/endless_health_pages.md): A corrupt holder could keep the recorder fetching health reports
 - [export_only_gaps](ledger/export_only_gaps.md): `export` listed no gap in an interval without a recorded cycle
 - [full_disk_log_exit](ledger/full_disk_log_exit.md): `record` panicked if its log was on the full disk
 - [held_back_device_billed](ledger/held_back_device_billed.md): The neighbor of a corrupt leaf was billed for water that it did not get
@@ -493,6 +494,8 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned
 - [rolling_upgrade](upgrades/rolling_upgrade.md): Two builds of 0.4.0 connect and exclude each other
 - [slow_source_stalls_release](upgrades/slow_source_stalls_release.md): One slow neighbor delayed every second block of a release
+- [slot_log_returns_older_state](upgrades/slot_log_returns_older_state.md): A bad block and a second fault returned an older state as the latest
+- [two_power_losses_lose_state](upgrades/two_power_losses_lose_state.md): Power losses in two successive boots lost the stored state
 - [upgrade_after_large_epoch](upgrades/upgrade_after_large_epoch.md): An upgraded mesh never decided if its epoch had left few devices
 - [upgrade_before_first_round](upgrades/upgrade_before_first_round.md): An upgrade from 7fad743 before its first decision never resumed
 - [upgrade_ignores_tokens](upgrades/upgrade_ignores_tokens.md): The fix for late first starts did not reach an upgraded mesh

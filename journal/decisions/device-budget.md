@@ -30,6 +30,7 @@ A log with a bad block yields an older state, which is a rolled-back disk that d
 | a torn write and a bad block in the other slot | nothing is lost | the disk may count as damaged |
 
 That is the price: two faults at once can now lose an input that was stored and not yet acknowledged. My first rule took the highest sequence only if that slot had an intact end, and would have lost the state to one torn write of a filler.
+A second reading found [a loss after two power cuts](../bugs/upgrades/two_power_losses_lose_state.md), and [three ways to an older state](../bugs/upgrades/slot_log_returns_older_state.md). All are fixed.
 
 ### Two surprises
 

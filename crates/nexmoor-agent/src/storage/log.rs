@@ -60,9 +60,10 @@ pub(super) fn encode_entry(state: &[u8], dictionary: &[u8], sequence: u64, durab
     chunks.enumerate().flat_map(encode_page).collect()
 }
 
-/// Returns `byte_count` bytes of pages that belong to no entry.
-pub(super) fn encode_fillers(byte_count: usize) -> Vec<u8> {
-    Page { sequence: 0, durable_sequence: 0, is_last: false, data: &[] }
+/// Returns `byte_count` bytes of pages that belong to no entry. Like the entries that they overwrite, they prove that the
+/// write `durable_sequence` has succeeded.
+pub(super) fn encode_fillers(byte_count: usize, durable_sequence: u64) -> Vec<u8> {
+    Page { sequence: 0, durable_sequence, is_last: false, data: &[] }
         .encode_page()
         .repeat(byte_count / PAGE_BYTES)
 }
@@ -95,6 +96,8 @@ pub(super) struct SlotContent {
     pub latest: Option<Version>,
     /// Whether the page after that state is intact and older, which proves that no later write to this file has ended.
     pub has_intact_end: bool,
+    /// The offset of that page.
+    pub end_offset: usize,
     /// Whether some part fails its checksum.
     pub is_damaged: bool,
     /// The highest sequence in any intact part, or 0.
@@ -128,6 +131,7 @@ impl SlotContent {
                 .copied()
                 .flatten()
                 .is_some_and(|page| page.sequence < latest.sequence),
+            end_offset: end_index * PAGE_BYTES,
             is_damaged: pages.iter().any(Option::is_none),
             max_sequence: sequences.max().unwrap_or(0),
             durable_sequence: pages.iter().flatten().map(|page| page.durable_sequence).max().unwrap_or(0),

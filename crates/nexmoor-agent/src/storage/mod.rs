@@ -27,6 +27,8 @@ use crate::device_directory::get_parent_directory;
 const SLOT_NAMES: [&str; 2] = ["state.0", "state.1"];
 /// A slot has room for this many snapshots, so that few writes are one.
 const SNAPSHOTS_PER_SLOT: usize = 16;
+/// The bytes that a disk writes atomically. They hold a filler's whole record.
+const SECTOR_BYTES: usize = 512;
 /// The attempts of [`Store::read_state`].
 const MAX_READ_COUNT: usize = 8;
 
@@ -65,6 +67,8 @@ pub(crate) struct Store {
     ends: [Option<SlotEnd>; 2],
     /// The slot to which the next write goes first. The other holds the last durable state.
     next_slot: usize,
+    /// The offset of the page after that state, if the other slot lacks it since the start.
+    missing_end_offset: Option<usize>,
     /// Whether `next_slot` may hold the state of a failed write.
     may_hold_refused_state: bool,
     is_directory_synced: bool,
@@ -101,6 +105,7 @@ impl Store {
             durable: Version::default(),
             ends: [None; 2],
             next_slot: 0,
+            missing_end_offset: None,
             may_hold_refused_state: false,
             is_directory_synced: false,
         };
@@ -122,6 +127,11 @@ impl Store {
         store.sequence = slots[0].max_sequence.max(slots[1].max_sequence);
         if let Some(slot) = selected {
             (store.next_slot, store.durable) = (1 - slot, slots[slot].latest.take().unwrap_or_default());
+            store.missing_end_offset = (!slots[slot].has_intact_end).then_some(slots[slot].end_offset);
+        } else {
+            // The damage may hide the next write, so no torn write may revive a state before it.
+            store.sequence = store.sequence.saturating_add(1);
+            store.durable.sequence = store.sequence;
         }
         // The second slot is created only once the first is durable.
         let has_completed_write = selected.is_some() || contents[1].is_some();
@@ -152,15 +162,31 @@ impl Store {
             let message = format!("the state has {} bytes; the limit is {MAX_STATE_BYTES}", state.len());
             return Err(io::Error::other(message));
         }
+        // Otherwise the proof of the durable state is only in the slot that this write may tear.
+        if let Some(offset) = self.missing_end_offset.take() {
+            let _ = self.confirm_durable_state(offset);
+        }
         self.sequence = self.sequence.saturating_add(1);
         let entry = encode_entry(state, &self.durable.state, self.sequence, self.durable.sequence);
         self.write_slot(self.next_slot, state, &entry)?;
         self.next_slot = 1 - self.next_slot;
         // The state is already durable, so a failure of its second copy does not fail the write.
-        let _ = self.write_slot(self.next_slot, state, &entry);
+        let has_second_copy = self.write_slot(self.next_slot, state, &entry).is_ok();
         (self.durable, self.may_hold_refused_state) =
             (Version { sequence: self.sequence, state: state.into() }, false);
+        // Otherwise a bad block in the only copy looks like a torn write, and the other slot yields the previous state.
+        if let Some(end) = self.ends[1 - self.next_slot].take_if(|_| !has_second_copy) {
+            let _ = self.confirm_durable_state(end.offset);
+        }
         Ok(())
+    }
+
+    /// Writes a filler at `end_offset` of the slot with the durable state, so that this slot alone proves that state.
+    fn confirm_durable_state(&self, end_offset: usize) -> io::Result<()> {
+        let file = self.open_slot(1 - self.next_slot, OFlags::WRONLY)?;
+        let filler = encode_fillers(PAGE_BYTES, self.durable.sequence);
+        file.write_all_at(&filler[..SECTOR_BYTES], end_offset as u64)?;
+        file.sync_data()
     }
 
     /// Appends `entry` to `file` at `end` if it fits, and otherwise writes a snapshot of `state`. Returns the new end.
@@ -186,14 +212,14 @@ impl Store {
         let required_bytes = file_bytes.max(snapshot_bytes + PAGE_BYTES);
         // Linux marks pages clean when fsync fails, so a retry is valid only because it rewrites every page.
         if end.is_none() || required_bytes > file_bytes {
-            content.extend(encode_fillers(required_bytes - snapshot_bytes));
+            content.extend(encode_fillers(required_bytes - snapshot_bytes, self.durable.sequence));
         }
         file.write_all_at(&content, 0)?;
         // On a full disk, a short file only takes more snapshots.
         let added_bytes =
             (SNAPSHOTS_PER_SLOT * snapshot_bytes).min(MAX_FILE_BYTES).saturating_sub(required_bytes);
-        if added_bytes > 0 && file.write_all_at(&encode_fillers(added_bytes), required_bytes as u64).is_err()
-        {
+        let fillers = || encode_fillers(added_bytes, self.durable.sequence);
+        if added_bytes > 0 && file.write_all_at(&fillers(), required_bytes as u64).is_err() {
             file.set_len(required_bytes as u64)?;
         }
         Ok(snapshot_bytes)

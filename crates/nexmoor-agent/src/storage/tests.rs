@@ -276,3 +276,93 @@ fn the_directory_does_not_grow() {
     let sizes = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
     assert_eq!(sizes.collect::<Vec<_>>(), [65_536, 65_536]);
 }
+
+/// Runs `write_state` while each write to `slot` fails and changes nothing.
+fn write_with_failing_slot(
+    store: &mut Store,
+    directory: &TempDir,
+    slot: usize,
+    state: &[u8],
+) -> io::Result<()> {
+    let (path, saved_path) = (directory.path().join(SLOT_NAMES[slot]), directory.path().join("saved"));
+    fs::rename(&path, &saved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    let result = store.write_state(state);
+    fs::remove_dir(&path).unwrap();
+    fs::rename(&saved_path, &path).unwrap();
+    result
+}
+
+/// The first power loss leaves a complete snapshot without the following page, as in the conversion of format version 1.
+#[test]
+fn power_losses_in_two_successive_boots_lose_no_state() {
+    let former = Record { format_version: 1, sequence: 7, state: b"former" }.encode_record().repeat(2);
+    for tail in [&former[PAGE_BYTES..], &[0; PAGE_BYTES], &[]] {
+        let directory = TempDir::new().unwrap();
+        let torn = [&encode_entry(b"first boot", &[], 8, 7), tail].concat();
+        fs::write(directory.path().join("state.0"), &former).unwrap();
+        fs::write(directory.path().join("state.1"), torn).unwrap();
+        let (mut store, recovery) = Store::open(directory.path()).unwrap();
+        assert_eq!(recovery.state.as_deref(), Some(&b"first boot"[..]));
+        assert!(write_with_failing_slot(&mut store, &directory, 0, b"second boot").is_err());
+        let [_, untouched] = read_slots(&directory);
+        assert_eq!(recover_state(&[vec![0x5a; 2 * PAGE_BYTES], untouched]), recovery.state);
+    }
+}
+
+#[test]
+fn a_bad_block_after_a_failed_second_copy_never_gives_the_previous_state() {
+    let directory = create_written_directory();
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    store.write_state(b"fourth").unwrap();
+    let first_slot = store.next_slot;
+    write_with_failing_slot(&mut store, &directory, 1 - first_slot, b"fifth").unwrap();
+    let mut contents = read_slots(&directory);
+    assert_eq!(recover_state(&contents).as_deref(), Some(&b"fifth"[..]));
+    contents[first_slot][PAGE_BYTES] ^= 1;
+    assert_eq!(recover_state(&contents), None);
+    store.write_state(b"sixth").unwrap();
+    assert_eq!(recover_state(&read_slots(&directory)).as_deref(), Some(&b"sixth"[..]));
+}
+
+#[test]
+fn a_filler_of_a_torn_snapshot_does_not_confirm_an_older_state() {
+    let directory = create_written_directory();
+    let mut contents = read_slots(&directory);
+    Store::open(directory.path()).unwrap().0.write_state(b"fourth").unwrap();
+    // Only the filler over the entry of "third" has reached the disk, and the other slot's entry is a bad block.
+    let third_page = 2 * PAGE_BYTES..3 * PAGE_BYTES;
+    contents[1][third_page.clone()].copy_from_slice(&read_slots(&directory)[1][third_page.clone()]);
+    assert_eq!(recover_state(&contents).as_deref(), Some(&b"third"[..]));
+    contents[0][third_page].fill(0);
+    assert_eq!(recover_state(&contents), None);
+}
+
+#[test]
+fn a_torn_write_to_a_damaged_directory_revives_no_older_state() {
+    let directory = create_written_directory();
+    let (mut contents, third_page) = (read_slots(&directory), 2 * PAGE_BYTES..3 * PAGE_BYTES);
+    for (name, content) in SLOT_NAMES.iter().zip(&mut contents) {
+        content[third_page.clone()].fill(0);
+        fs::write(directory.path().join(name), content).unwrap();
+    }
+    let (mut store, recovery) = Store::open(directory.path()).unwrap();
+    assert_eq!(recovery.state, None);
+    store.write_state(b"fourth").unwrap();
+    assert_eq!(recover_state(&read_slots(&directory)).as_deref(), Some(&b"fourth"[..]));
+    contents[0][third_page.clone()].copy_from_slice(&read_slots(&directory)[0][third_page]);
+    assert_eq!(recover_state(&contents), None);
+}
+
+#[test]
+fn deltas_decode_at_the_size_limits_of_the_lz4_dictionary() {
+    let directory = TempDir::new().unwrap();
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    let bytes = generate_bytes(0, 20_000).repeat(8);
+    for byte_count in
+        [160_000, 0, 1, 3, 4, 12, 13, 32_767, 32_768, 65_534, 1, 65_535, 65_536, 65_537, 140_000, 5]
+    {
+        store.write_state(&bytes[..byte_count]).unwrap();
+        assert_eq!(recover_state(&read_slots(&directory)).as_deref(), Some(&bytes[..byte_count]));
+    }
+}

@@ -55,6 +55,14 @@ pub(crate) struct Downloads {
     next_request_time: Option<Instant>,
 }
 
+/// Returns the most chunks that an honest holder's part `key` has.
+fn get_max_chunk_count(key: PartKey) -> u16 {
+    match key.region {
+        Some(PartKey::HEALTH_REGION | PartKey::HEALTH_PAGE_REGION) => 1,
+        _ => MAX_CHUNK_COUNT,
+    }
+}
+
 /// Returns how many chunks are requested before any has arrived, which saves a round trip.
 fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
     if key.region == Some(PartKey::REPORT_REGION) {
@@ -122,7 +130,8 @@ impl Downloads {
             return;
         };
         if chunk.index < *chunk_count && chunks.get_chunk(chunk.index).is_none() {
-            let is_valid = chunk.chunk_count <= MAX_CHUNK_COUNT && chunk.bytes.len() <= CHUNK_BYTES;
+            let is_valid =
+                chunk.chunk_count <= get_max_chunk_count(chunk.key) && chunk.bytes.len() <= CHUNK_BYTES;
             *chunk_count = if is_valid { chunk.chunk_count } else { 0 };
             chunks.insert_chunk(chunk.index, chunk.bytes.clone());
         }
@@ -182,5 +191,24 @@ impl Downloads {
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_health_report_or_page_of_several_chunks_fails_its_download() {
+        let regions = [PartKey::HEALTH_REGION, PartKey::HEALTH_PAGE_REGION, PartKey::STEP_REGION];
+        let chunk_counts = regions.map(|region| {
+            let (key, mut downloads) = (PartKey { cycle: 0, region: Some(region) }, Downloads::default());
+            let download =
+                Download { chunks: Chunks::new(), chunk_count: 1, last_poll: Instant(0), is_reported: false };
+            downloads.downloads.insert((key, NodeId(1)), download);
+            downloads.handle_chunk(NodeId(1), &Chunk { key, index: 0, chunk_count: 2, bytes: Vec::new() });
+            downloads.downloads[&(key, NodeId(1))].chunk_count
+        });
+        assert_eq!(chunk_counts, [0, 0, 2]);
     }
 }

@@ -21,6 +21,8 @@ use crate::{ArchiveSource, LedgerError};
 
 /// How often each holder is asked in one period.
 const POLLS_PER_PERIOD: f64 = 3.0;
+/// The most pages that one poll reads from a holder, since a corrupt one can claim further pages forever.
+const MAX_PAGES_PER_POLL: u32 = 16;
 /// The most pending requests to holders, to swept devices, and for step logs, each.
 const MAX_ACTIVE_COUNT: usize = 4;
 /// The most devices that the sweep asks in one cycle. Half of them suffice for the healthy ones.
@@ -48,6 +50,23 @@ struct Holder {
     next_serial: u32,
     /// When its last page was read, or its request failed.
     checked_s: Option<f64>,
+    /// The pages that the current poll has read.
+    page_count: u32,
+}
+
+impl Holder {
+    /// Moves past `page`. Unless it ends the poll, the holder stays due, behind the others that are.
+    fn record_page(&mut self, page: &HealthPage, now_s: f64, interval_s: f64) {
+        let has_restarted = self.generation != page.generation && self.next_serial > 0;
+        let is_last = !has_restarted && (page.is_last || page.reports.is_empty());
+        let is_done = is_last || self.page_count + 1 >= MAX_PAGES_PER_POLL;
+        *self = Self {
+            generation: page.generation,
+            next_serial: if has_restarted { 0 } else { page.next_serial },
+            checked_s: Some(if is_done { now_s } else { now_s - interval_s }),
+            page_count: if is_done { 0 } else { self.page_count + 1 },
+        };
+    }
 }
 
 struct CycleTrace {
@@ -150,14 +169,7 @@ impl HealthRecorder {
                 None => {}
                 Some(None) => holder.checked_s = Some(now_s),
                 Some(Some(page)) => {
-                    let has_restarted = holder.generation != page.generation && holder.next_serial > 0;
-                    // A holder with further pages goes behind the others that are due, so it cannot starve them.
-                    let is_done = !has_restarted && (page.is_last || page.reports.is_empty());
-                    *holder = Holder {
-                        generation: page.generation,
-                        next_serial: if has_restarted { 0 } else { page.next_serial },
-                        checked_s: Some(if is_done { now_s } else { now_s - interval_s }),
-                    };
+                    holder.record_page(&page, now_s, interval_s);
                     page.reports.iter().for_each(|signed| self.accept_report(signed, now_s));
                 }
             }
@@ -309,5 +321,29 @@ impl HealthRecorder {
             self.poll_devices(source, archive, cycle)?;
         }
         self.poll_trace(source, archive, cycle.saturating_sub((!is_traceable).into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holder_with_endless_pages_is_read_at_a_bounded_rate() {
+        let mut holder = Holder::default();
+        for now_s in [1000.0, 1100.0] {
+            let page_count = (1..=u8::MAX).find(|index| {
+                let page = HealthPage {
+                    generation: [*index; 4],
+                    next_serial: 1,
+                    is_last: false,
+                    reports: Vec::new(),
+                };
+                holder.next_serial = 1;
+                holder.record_page(&page, now_s, 100.0);
+                holder.checked_s == Some(now_s)
+            });
+            assert_eq!(page_count.map(u32::from), Some(MAX_PAGES_PER_POLL));
+        }
     }
 }
