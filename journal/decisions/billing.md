@@ -63,6 +63,8 @@ Outage water under a wrong mesh time is billed for the wrong cycle, and the agen
 
 Each run also suspended, resumed and retired three devices. No cycle was delivered twice, and the bounds held for each device in each cycle. Billing `released` would have charged 9% to 13% too much.
 
+A release build of 7e1f5426, with slot format 2 and batched replica writes, passed seed 1 too: 291, 51 and 47 crashes, 1,789 deliveries, and 3,648 m³ in the logs against 3,558 `delivered` and 354 `unconfirmed`.
+
 Without receipts, a cycle of 4,000 simulated devices is 55 kB instead of 74, and is recorded 34 to 38 s after the last device settles instead of 78 s. That run had no valves.
 
 A mesh that has spent its airtime budget delays reports like any background data. With 12 simulated devices, `jacobi` and a period of 6 s, one seed of two had no report in the ledger after 15 minutes. Changing to `direct` was not enough.
