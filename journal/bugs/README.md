@@ -388,6 +388,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [full_disks_return_to_council](rounds/full_disks_return_to_council.md): Members that were replaced for full disks got their seats back, and all rounds stopped
 - [full_disks_stop_rounds](rounds/full_disks_stop_rounds.md): Three full disks among 36 devices stopped all rounds
 - [future_round_fetches](rounds/future_round_fetches.md): A request for a round that does not exist drew a fetch every second
+- [hedge_behind_own_queue](rounds/hedge_behind_own_queue.md): A leader asked spare signers while its request was still queued
 - [late_recoveries](rounds/late_recoveries.md): Partly open: some recoveries of real agents take over 30 s (**open**)
 - [leader_crash_loop_exhausts_tables](rounds/leader_crash_loop_exhausts_tables.md): Twelve restarts of a leader stopped the rounds until the scheduled one
 - [leader_exhausts_table_limit](rounds/leader_exhausts_table_limit.md): A leader's restarts during an outage delayed the recovery

@@ -17,6 +17,8 @@ use crate::{Instant, Mesh, NodeId};
 pub(super) struct Hedge {
     /// When further members are asked to sign.
     pub time: Option<Instant>,
+    /// When the request was queued, until `time` includes its wait in this device's queue.
+    pub queue_time: Option<Instant>,
     /// The size of the operands that a spare member would fetch.
     pub operand_bytes: usize,
     pub spares: Vec<NodeId>,

@@ -59,6 +59,10 @@ impl Sender<'_> {
     /// Adds to the targets of `call` enough members to replace those that have not voted within the hedge delay.
     fn hedge_call(&mut self, call: &mut Call) {
         let Some(threshold) = call.request.threshold.as_ref() else { return };
+        // The queue that the request has joined is known only after the pass that has sent it.
+        if let Some(queue_time) = call.hedge.queue_time.take_if(|time| *time < self.environment.now) {
+            call.hedge.time = call.hedge.time.map(|time| time + (self.environment.drain_end - queue_time));
+        }
         if call.get_timeout_count() > 0
             || call.hedge.time.is_some_and(|time| !self.environment.poll_deadline(Timer::SignerHedge, time))
         {
@@ -69,6 +73,7 @@ impl Sender<'_> {
         let is_queued = self.environment.drain_time > self.environment.timing.get_hedge_delay(1) / 2;
         if call.hedge.time.is_none() {
             call.hedge.operand_bytes = self.transport.take_operand_bytes();
+            call.hedge.queue_time = Some(self.environment.now);
         } else if !is_queued {
             let mut candidates = self.transport.list_reachable(self.environment, &call.request.recipients);
             candidates.retain(|node| !first_signers.contains(node) && !call.hedge.spares.contains(node));
