@@ -152,10 +152,9 @@ fn a_new_epoch_of_1000_devices_meets_the_deadline() {
     assert!(simulation.wait_until(30.0, Simulation::is_mesh_settled), "the deadline is missed");
 }
 
-/// A record that misses the round after the failover waits for the scheduled round.
+/// A record that missed the round after the failover would wait for the scheduled round.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
-fn known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline() {
+fn a_proposer_that_dies_shortly_before_an_input_window_meets_the_deadline() {
     let overrides = vec![("groundwater.method".into(), "direct".into())];
     let scenario = generate_scenario(&GenerateOptions { overrides, ..create_options(60) }).unwrap();
     let recovery_times_s = [286.0, 288.0, 290.0, 292.0, 294.0].map(|crash_s| {

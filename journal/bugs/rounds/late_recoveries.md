@@ -59,9 +59,11 @@ A model ran the tester's load on two meshes of 60 agents of 4f0df1f, on saturate
 
 On 71e82da, 3 of 23 took 37.4, 48.1 and 49.7 s. In each, leaders that had returned on an empty or old disk stayed `catching_up`. Those runs were not traced; [later ones](#traces-of-real-agents) with that symptom were.
 
-In the one of 38.6 s, the first proposer died 12 s before the cycle's end. `known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline` does that in the simulator: a crash 6 to 12 s before the end takes 32 to 38 s, and one 14 s before it 18 s.
+In the one of 38.6 s, the first proposer died 12 s before the cycle's end. `a_proposer_that_dies_shortly_before_an_input_window_meets_the_deadline` does that in the simulator: a crash 6 to 12 s before the end took 32 to 38 s, and one 14 s before it 18 s.
 
-**Wait or airtime?** A wait. In a trace, the next leader took over after 6 s, and its round had ended after 15 s. Two devices sent records only 9 s later, in the input window, and those waited for the scheduled round. No fix was attempted.
+**Wait or airtime?** A wait. In a trace, the next leader took over after 6 s, and its round had ended after 15 s. Two devices sent records only 9 s later, in the input window, and those waited for the scheduled round.
+
+With the [faster failover](../../decisions/deadline-under-faults.md), all five crash times of that test take 11.4 to 13.8 s on six radio streams.
 
 ## Dead members and restarts on 60 agents
 
