@@ -127,13 +127,18 @@ impl Turns {
         }
         match (self.standing, waiting_time) {
             (Standing::Ranked { rank: 0, .. }, _) => actions.push(Action::Lead),
-            (Standing::Ranked { rank, since }, Some(time)) => {
-                let since = self.step_times.into_iter().flatten().fold(time.max(since), Instant::max);
-                let probe_count = environment.poll_interval_count(
-                    Timer::ProposerProbe,
-                    since,
-                    timing.get_local_timeout() * rank,
-                );
+            (Standing::Ranked { rank, since: rank_time }, Some(time)) => {
+                let since = self.step_times.into_iter().flatten().fold(time.max(rank_time), Instant::max);
+                let interval = timing.get_local_timeout() * rank;
+                // A restart makes dead neighbors seem reachable for a while, which changes the ranks twice. So a change of rank
+                // delays the reminder of a pending endorsement only by the minimum timeout.
+                let probe_start = self.endorsement_time.map_or(since, |endorsement_time| {
+                    let lead_time = interval.saturating_sub(timing.get_timeout(0));
+                    let earliest = Instant(rank_time.0.saturating_sub(lead_time.as_micros() as u64));
+                    let later_steps = self.step_times[Step::Prepare as usize..].iter().flatten().copied();
+                    later_steps.fold(time.max(endorsement_time).max(earliest), Instant::max)
+                });
+                let probe_count = environment.poll_interval_count(Timer::ProposerProbe, probe_start, interval);
                 // Each turn is twice as long as the previous one, so that some turn suffices however busy the radio is.
                 let timeout_count = environment.poll_interval_count(
                     Timer::ProposerTurn,
