@@ -7,6 +7,7 @@ use super::{Call, OutboundRequest};
 use crate::crypto::encode_value;
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
+use crate::manifest::Medium;
 use crate::timer::Timer;
 use crate::topology::PathChoice;
 use crate::transport::{Audience, Delivery, Transport, complete_signers};
@@ -73,7 +74,9 @@ impl Sender<'_> {
         let is_queued = self.environment.drain_time > self.environment.timing.get_hedge_delay(1) / 2;
         if call.hedge.time.is_none() {
             call.hedge.operand_bytes = self.transport.take_operand_bytes();
-            call.hedge.queue_time = Some(self.environment.now);
+            // Where frames collide, the hedge delay already includes a burst at the leader.
+            let medium = self.environment.mesh.get_manifest().radio.medium;
+            call.hedge.queue_time = (medium == Medium::Ideal).then_some(self.environment.now);
         } else if !is_queued {
             let mut candidates = self.transport.list_reachable(self.environment, &call.request.recipients);
             candidates.retain(|node| !first_signers.contains(node) && !call.hedge.spares.contains(node));

@@ -138,7 +138,8 @@ impl Turns {
                     let later_steps = self.step_times[Step::Prepare as usize..].iter().flatten().copied();
                     later_steps.fold(time.max(endorsement_time).max(earliest), Instant::max)
                 });
-                let probe_count = environment.poll_interval_count(Timer::ProposerProbe, probe_start, interval);
+                let probe_count =
+                    environment.poll_interval_count(Timer::ProposerProbe, probe_start, interval);
                 // Each turn is twice as long as the previous one, so that some turn suffices however busy the radio is.
                 let timeout_count = environment.poll_interval_count(
                     Timer::ProposerTurn,
