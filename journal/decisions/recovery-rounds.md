@@ -53,6 +53,6 @@ A brownout of 1,000 devices takes 80 to 116 s. A round without a quorum of devic
 Root members then probe hundreds of candidates, and routes stay up to 98 hops long after the healing.
 
 `nexmoor search --metastable --max-nodes 150` fails 3 of the 30 seeds from 7100 on, and seeds 7014, 7016 and 7026. None broke a safety rule, and none is traced.
-After `overload` at 1,000 devices on Wi-SUN, the first quiet cycle is late on three of three seeds, and the second is on time. In the traced one, a round of the overload ended 12 s before the window.
+After `overload` at 1,000 devices on Wi-SUN, the first quiet cycle is [late on two of three seeds](../bugs/rounds/repeated_records_outlast_overload.md), and the second is on time.
 
 Two masts with 24 hidden terminals and a window of 5 s take 26 s on average, and over 30 s in 4 of 20 cycles. Seven other settings of the backoff and the window were slower, and a shorter limit of the backoff stopped the rounds.

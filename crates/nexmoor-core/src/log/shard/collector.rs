@@ -42,8 +42,10 @@ pub(super) struct Context<'a> {
     pub times: BatchTimes,
     /// The least time between two receipts.
     pub receipt_interval: Duration,
-    /// When this device got its latest outcome.
-    pub outcome_time: Instant,
+    /// The round of this device's latest outcome, and when that arrived.
+    pub shown_round: (Option<Round>, Instant),
+    /// How much longer than planned that outcome may take to the devices, and their records to this one.
+    pub queueing_allowance: Duration,
     /// The least time between two batches with a record that its device keeps repeating.
     pub redelivery_interval: Duration,
     /// Returns whether a record's input was submitted in the window of this cycle.
@@ -254,8 +256,13 @@ impl ShardCollector {
             let ordering = passed.signed.content.record_version.sequence.cmp(&version.sequence);
             is_redundant = ordering.is_gt()
                 || (ordering.is_eq() && needs_reply && core::mem::replace(&mut passed.is_repeated, true));
-            // Until then, a late receipt or a late round explains the repetition, and a signed record would delay both.
-            is_outdated = is_redundant && context.outcome_time > passed.first_time;
+            // Until an outcome can have acknowledged the record, a late receipt, round or outcome explains the repetition. The
+            // signed record and the storing site's reply would delay all of them.
+            let (outcome_round, outcome_time) = context.shown_round;
+            is_outdated = is_redundant
+                && outcome_time > passed.first_time
+                && outcome_round >= passed.poll.map(|(round, _)| round)
+                && context.now >= outcome_time + context.queueing_allowance;
         }
         if is_outdated
             || is_unordered

@@ -121,7 +121,8 @@ impl ShardMember {
             },
             is_window_reading: &|record| has_window_reading(environment, record),
             receipt_interval: environment.timing.get_timeout(0) / 2,
-            outcome_time: self.shown_round.1,
+            shown_round: self.shown_round,
+            queueing_allowance: environment.get_queueing_allowance(),
             redelivery_interval: environment.timing.get_round_timeout() / 2,
             is_reachable: &|node| transport.is_reachable(environment, node),
         };

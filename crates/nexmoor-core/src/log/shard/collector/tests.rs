@@ -23,6 +23,9 @@ struct Fixture {
     mesh: Arc<Mesh>,
     unreachable: Option<NodeId>,
     window_start: Instant,
+    /// The round of the outcome that arrives at 90 s.
+    outcome_round: Round,
+    queueing_allowance: Duration,
 }
 
 fn create_record(node: u32, sequence: u32) -> Record {
@@ -35,7 +38,15 @@ impl Fixture {
     /// Returns a collector whose poll waits for the first three devices.
     fn new() -> Self {
         let (collector, mesh) = (ShardCollector::new(ZoneId::ROOT), Environment::for_ring(5).mesh);
-        let mut fixture = Self { collector, mesh, unreachable: None, window_start: Instant(0) };
+        let (outcome_round, queueing_allowance) = (Round(9), Duration::ZERO);
+        let mut fixture = Self {
+            collector,
+            mesh,
+            unreachable: None,
+            window_start: Instant(0),
+            outcome_round,
+            queueing_allowance,
+        };
         fixture.start_poll(0, 1, &[4]);
         fixture
     }
@@ -58,7 +69,11 @@ impl Fixture {
                 flush_time: Instant(160 * SECOND_US),
             },
             receipt_interval: Duration::from_secs(2),
-            outcome_time: Instant(if time_s < 90 { 0 } else { 90 * SECOND_US }),
+            shown_round: match time_s {
+                ..90 => (Some(Round(7)), Instant(0)),
+                _ => (Some(self.outcome_round), Instant(90 * SECOND_US)),
+            },
+            queueing_allowance: self.queueing_allowance,
             redelivery_interval: Duration::from_secs(30),
             is_window_reading: &|record| {
                 record.input.as_ref().is_some_and(|input| input.reading.submitted_s < 20)
@@ -185,6 +200,24 @@ fn a_repeated_record_joins_few_batches_and_goes_to_the_storing_site_only_after_a
     }
     assert!(!fixture.deliver_record(95, create_record(1, 1), true));
     assert!(fixture.send_record(96, create_record(1, 2)));
+}
+
+#[test]
+fn a_repeated_record_is_not_forwarded_until_an_outcome_can_have_acknowledged_it() {
+    for (round, allowance_s, time_s, expected) in [(8, 0, 95, false), (9, 20, 109, false), (9, 20, 110, true)]
+    {
+        let mut fixture = Fixture::new();
+        (fixture.outcome_round, fixture.queueing_allowance) =
+            (Round(round), Duration::from_secs(allowance_s));
+        fixture.send_records(5, 0..3);
+        fixture.poll_batch(20);
+        assert!(fixture.deliver_record(40, create_record(1, 1), true));
+        let is_forwarded = !fixture.deliver_record(time_s, create_record(1, 1), true);
+        assert_eq!(
+            is_forwarded, expected,
+            "outcome of round {round}, allowance {allowance_s} s, at {time_s} s"
+        );
+    }
 }
 
 #[test]
