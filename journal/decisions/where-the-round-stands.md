@@ -1,0 +1,45 @@
+# Which cases still miss their targets?
+
+Each part of the round was tuned on its own seeds and on its own build. This entry measures all of them together, at commit 6e8b567e, on seeds that none had used. Its scenarios come from an independent generator, and an independent checker found no violation.
+"Before" is commit b9b00771 on other seeds, so only large differences mean anything.
+
+| case | before | now | target |
+| --- | --- | --- | --- |
+| `valley`, 4,000, Wi-SUN, first cycle of five seeds | 39, 37, 35, 66, 41 s | 53, 57, 35, 26, 28 s; 443 kB | 30 s; 200 kB |
+| the same, ten later cycles | 24 to 33 s; 224 kB | 20 to 27 s; 172 kB | 30 s; 200 kB |
+| `field`, 4,000, Wi-SUN, five seeds | 31% on time; 1,149 kB | 72%; 1,518 kB | 95%; 560 kB |
+
+The other cases had one seed before, and two now. All are on Wi-SUN unless they say otherwise.
+
+| case | before | now | target |
+| --- | --- | --- | --- |
+| `valley`, 1,000; 10,000 | 26; 119 s | 19 to 23; 75 to 83 s | 18; 45 s |
+| `steady`, 4,000 | 117 s | 32 and 60 s | 36 s |
+| `storm`; `blackout`, 4,000 | 82; 124 s | 79 to 104; 89 to 102 s | 40; 45 s |
+| `brownout`; `canal`, 1,000 | 124 s; never | 71 to 105 s; 134 s and never | 30; 40 s |
+| `field`; `dusk`; `rain`, 1,000 | 84%; 45%; 67% | 93%; 72%; 90% | 99%; 97%; 97% |
+| `streaming`, 1,000 | 0% | 65% | 99% |
+| the two cycles after an `overload`, 1,000 | 100% | **25%** | 99% |
+| Jacobi, 1,000; on `ideal`, 4,000 | 128; 47 s | 53 to 54; 28 to 34 s | 60; 30 s |
+| `valley`; `storm` on `ideal`, 4,000 | 13; 35 s | 15 to 18; 34 to 45 s | 13; 25 s |
+| `valley`, 4,000, on `hopping`; at 50 kbit/s | 38; 37 s | 36 to 43; 40 to 42 s | 30; 40 s |
+| `valley`, 1,000, on `shared` | 43 s | 32 and 101 s | 35 s |
+
+## What that shows
+
+- A warm cycle of 4,000 devices now meets 30 s and 200 kB. The cases that are judged by their worst cycle hardly moved, since that is the first cycle, or one with a second round.
+- The first cycle is late in four of five runs of `field`, which costs 10 of the missing 28 points. Nearly all of the rest is two runs that turn late from their fifth or sixth cycle on.
+- The recovery from an overload has regressed. [Its cause](../bugs/rounds/repeated_records_outlast_overload.md) is only partly removed.
+- Gains on the tuning seeds did not all carry over. `blackout` took 57 s there, and `storm` 62 s. One seed of a case with a heavy tail says little, and each change was judged on one to four.
+
+In two traces of late first cycles, the regions' forecasts reached the root 9 s after the window's end, so no summary was signed before 10 s. One region then took another 10 to 16 s, after a repeated poll in one trace and a fetch of its batch in the other.
+
+## The fault search
+
+`nexmoor search --seeds 9500000..9501500` broke no safety rule, and 10 seeds were late. With `--sharded`, one of 400 was. Commit b9b00771 had 11 of 3,500, so the rate may have doubled. None is traced.
+
+| seeds | symptom |
+| --- | --- |
+| 9500342, 9500635, 9500926 | The last stage of a binding round stays `in_progress`. |
+| 9500165, 9500171, 9501414 | A device does not settle within the run: it lacks another's input, has an `input_conflict`, or is catching up. |
+| 9500532, 9500879, 9501106, 9501402 | The recovery takes 30 to 43 s. |
