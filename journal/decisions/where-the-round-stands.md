@@ -27,7 +27,7 @@ The other cases had one seed before, and two now. All are on Wi-SUN unless they 
 
 ## What that shows
 
-- A warm cycle of 4,000 devices now meets 30 s and 200 kB. The cases that are judged by their worst cycle hardly moved, since that is the first cycle, or one with a second round.
+- On these seeds, every warm cycle of 4,000 devices meets 30 s and 200 kB. The cases that are judged by their worst cycle hardly moved, since that is the first cycle, or one with a second round.
 - The first cycle is late in four of five runs of `field`, which costs 10 of the missing 28 points. Nearly all of the rest is two runs that turn late from their fifth or sixth cycle on.
 - The recovery from an overload has regressed. [Its cause](../bugs/rounds/repeated_records_outlast_overload.md) is only partly removed.
 - Gains on the tuning seeds did not all carry over. `blackout` took 57 s there, and `storm` 62 s. One seed of a case with a heavy tail says little, and each change was judged on one to four.
@@ -36,7 +36,7 @@ In two traces of late first cycles, the regions' forecasts reached the root 9 s 
 
 ## The fault search
 
-`nexmoor search --seeds 9500000..9501500` broke no safety rule, and 10 seeds were late. With `--sharded`, one of 400 was. Commit b9b00771 had 11 of 3,500, so the rate may have doubled. None is traced.
+`nexmoor search --seeds 9500000..9501500` broke no safety rule, and 10 seeds were late. With `--sharded`, one of 400 was. Commit b9b00771 had 11 of 3,500, so the rate may have doubled. None is traced. The first row and 9501414 pass on that commit, and 9500165 and 9500171 fail there too.
 
 | seeds | symptom |
 | --- | --- |
