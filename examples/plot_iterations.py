@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import matplotlib
 from matplotlib.figure import Figure
@@ -42,8 +43,8 @@ class Condition:
 class Run:
     """The updates of the honest devices in the binding round, and their settled answers by device."""
 
-    iterates: list[dict]
-    settled: dict[str, dict]
+    iterates: list[dict[str, Any]]
+    settled: dict[str, dict[str, Any]]
 
 
 METHODS = [
@@ -57,7 +58,7 @@ CONDITIONS = [
 ]
 
 
-def read_lines(path: Path) -> list[dict]:
+def read_lines(path: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
@@ -85,7 +86,7 @@ def run_simulation(nexmoor: str, method: Method, condition: Condition) -> Run:
         )
         write_scenario(nexmoor, scenario, condition)
         settings = [part for setting in method.settings for part in ["--set", setting]]
-        outputs = ["--trace-iterations", trace, "--history", history]
+        outputs = ["--trace-iterations", str(trace), "--history", str(history)]
         subprocess.run([nexmoor, "simulate", scenario, *outputs, *settings], check=True, capture_output=True)
         iterates = [
             iterate
@@ -101,7 +102,9 @@ def run_simulation(nexmoor: str, method: Method, condition: Condition) -> Run:
         return Run(iterates, settled)
 
 
-def compute_curves(run: Run, exact: dict[str, dict]) -> tuple[list[float], list[float], list[float]]:
+def compute_curves(
+    run: Run, exact: dict[str, dict[str, Any]]
+) -> tuple[list[float], list[float], list[float]]:
     """Returns the end of each time bin, its largest residual, and the largest error at that end. Both are relative."""
     residuals: dict[float, float] = {}
     errors: dict[float, float] = {}
