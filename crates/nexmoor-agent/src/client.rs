@@ -430,10 +430,16 @@ impl Client {
     }
 
     /// Keeps the innermost cause, such as "Connection refused".
-    fn convert_error(&self, mut error: &dyn Error) -> ClientError {
+    fn convert_error(&self, mut error: &(dyn Error + 'static)) -> ClientError {
         while let Some(source) = error.source() {
             error = source;
         }
-        ClientError::NoReply { address: self.authority.to_string(), cause: error.to_string() }
+        let cause = match error.downcast_ref::<std::io::Error>().map(std::io::Error::kind) {
+            Some(std::io::ErrorKind::ConnectionRefused) => {
+                format!("{error}; check that the agent runs, and that this is its --api-address")
+            }
+            _ => error.to_string(),
+        };
+        ClientError::NoReply { address: self.authority.to_string(), cause }
     }
 }

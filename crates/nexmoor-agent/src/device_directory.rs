@@ -123,7 +123,12 @@ impl DeviceDirectory {
 
     /// Reads the key file.
     pub fn read_identity(&self) -> Result<DeviceIdentity, FileError> {
-        let file: DeviceKeyFile = read_key_file(&self.get_key_path(), "device key")?;
+        let key_path = self.get_key_path();
+        if matches!(key_path.try_exists(), Ok(false)) {
+            let message = "the file does not exist; expected a copy of the directory devices/NAME that `nexmoor plan` wrote";
+            return Err(FileError::new(&key_path, message));
+        }
+        let file: DeviceKeyFile = read_key_file(&key_path, "device key")?;
         let keys = DeviceKeys { signing_secret: file.signing_secret, link_secret: file.link_secret };
         Ok(DeviceIdentity { name: file.device_name, keys, recovery_key: file.recovery_key })
     }

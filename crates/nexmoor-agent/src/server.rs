@@ -137,7 +137,7 @@ impl AgentServer {
             fleet.bound_address = Some(links.get_local_address());
         }
         let listener = api::bind_listener(options.api_address).map_err(|cause| ServerError::Bind {
-            socket: "HTTP API",
+            socket: "HTTP API (--api-address)",
             address: options.api_address.to_string(),
             cause,
         })?;

@@ -154,6 +154,13 @@ impl Deployment {
             let (FileReference::Matrix { matrix_file: name }
             | FileReference::Vector { vector_file: name, .. }) = &reference;
             let path = find_input_file(directory, name)?;
+            if !path.exists() {
+                let message = format!(
+                    "the file does not exist, and the workflow's setting {setting_path} reads it; the built-in \
+                     workflow needs aquifer.mtx and recharge.csv, unless a workflow.toml replaces its stages"
+                );
+                return Err(PlanError::from_file(&path, message));
+            }
             data_files.borrow_mut().insert(setting_path.into(), path.clone());
             load_setting(reader, &path, reference, &topology.device_index, &mut file_periods.borrow_mut())
                 .and_then(|setting| count_values(setting, &value_count))

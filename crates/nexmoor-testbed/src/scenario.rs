@@ -130,6 +130,13 @@ impl Scenario {
         };
         check_overrides(&|key| overrides.iter().any(|(other, _)| other == key))?;
         let settings_path = find_input_file(directory, "scenario.json")?;
+        if directory.is_dir() && !settings_path.exists() {
+            return Err(PlanError::from_file(
+                &settings_path,
+                "the file does not exist; a scenario needs scenario.json and readings.csv beside the planner's \
+                 files, as `nexmoor generate` writes them",
+            ));
+        }
         let settings_text = read_text(&settings_path, MAX_SETTINGS_BYTES)?;
         let mut scenario = Self::new(Deployment::read_with_reader(directory, overrides, reader)?);
         // The workflow's table of overrides is known only now.

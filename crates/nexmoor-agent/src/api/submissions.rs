@@ -109,7 +109,15 @@ async fn submit_suspension(
 async fn submit_command(handle: AgentHandle, options: Options, command: OperatorCommand) -> Reply {
     wait_for_receipt(handle, options, command.get_key().map(Into::into), move |driver| {
         refuse_during_rotation(driver, &command)?;
-        Ok(driver.agent.submit_command(driver.get_now(), command)?)
+        driver.agent.submit_command(driver.get_now(), command).map_err(|error| match &error {
+            InputError::UnknownParameter(name) => {
+                let parameters = &driver.get_mesh().get_manifest().workflow.parameters;
+                let names = Vec::from_iter(parameters.iter().map(|parameter| parameter.name.as_str()));
+                let message = format!("{error}; its parameters are {names:?}");
+                ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown_parameter", message).with_field(name)
+            }
+            _ => error.into(),
+        })
     })
     .await
 }
@@ -168,7 +176,7 @@ async fn wait_for_receipt(
     if needs_decision && receipt == Receipt::Stored {
         if handle.call_driver(|driver| driver.agent.get_log_id()).await?.is_none() {
             let message = "the mesh has not been started, or this device has not heard of it; run `nexmoor start` if the \
-                           mesh is new. The input counts unless the agent restarts first, so submit it again";
+                           mesh is new. Then submit the input again, since a restart of the agent could discard it";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_started", message));
         }
         let message = "the data directory was empty or damaged, and no round has confirmed this device since; the input \

@@ -90,7 +90,11 @@ impl Registry {
             SettingError::new(
                 spec,
                 "processor",
-                format!("unknown processor {}; expected one of {names}", spec.processor),
+                format!(
+                    "unknown processor {}; expected one of {names}. For a custom processor, run the program that \
+                     registers it",
+                    spec.processor
+                ),
             )
         })
     }

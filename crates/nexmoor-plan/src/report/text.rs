@@ -27,7 +27,7 @@ impl<Name: Display> Display for Prediction<Name> {
         writeln!(formatter, "Prediction, for all stages and no failures:")?;
         writeln!(
             formatter,
-            "  time: {round_s:.1} s per round, {sweep_s:.1} s per sweep, mesh radius {radius_s:.1} s"
+            "  time: {round_s:.1} s per round, {sweep_s:.1} s per phase, mesh radius {radius_s:.1} s"
         )?;
         writeln!(formatter, "  median device: {}", describe(self.median_sent_bytes, self.median_duty_cycle))?;
         writeln!(

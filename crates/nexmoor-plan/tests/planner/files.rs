@@ -204,7 +204,7 @@ fn a_compressed_file_stands_in_for_a_missing_data_file() {
     let path = directory.path().join("aquifer.mtx.gz");
     let read_workflow =
         || Deployment::read_directory(directory.path(), &[]).map(|deployment| deployment.workflow);
-    assert_error(read_workflow().unwrap_err(), &["aquifer.mtx: "]);
+    assert_error(read_workflow().unwrap_err(), &["aquifer.mtx: ", "the built-in workflow needs"]);
     write_compressed(&path, AQUIFER.as_bytes(), 1);
     assert_eq!(read_workflow().unwrap(), read_with("nodes.csv", NODES).unwrap().workflow);
     let bytes = std::fs::read(&path).unwrap();

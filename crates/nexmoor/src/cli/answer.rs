@@ -116,7 +116,8 @@ pub(super) fn format_answer(answer: &AnswerReport) -> String {
     }
     if let (Some(error_bound), Some(method)) = (answer.error_bound, &answer.method) {
         // The factor makes up for rounding to two digits, which could otherwise lower the bound.
-        let _ = write!(text, ", relative error at most {:.1e}, method {method}", error_bound * 1.05);
+        let bound = if error_bound == 0.0 { "0".into() } else { format!("{:.1e}", error_bound * 1.05) };
+        let _ = write!(text, ", relative error at most {bound}, method {method}");
     }
     let mut details: Vec<_> =
         [&answer.explanation, &answer.detail, &answer.remedy].into_iter().flatten().cloned().collect();

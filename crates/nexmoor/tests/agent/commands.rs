@@ -25,6 +25,7 @@ fn the_client_commands_print_results_and_exit_codes() {
     run_client("submit moisture=0.1 moisture=0.2", 1, "more than once");
     run_client("submit moisture=0.25", 0, "saved");
     run_client("set-parameter quota_m3=5 --operator-key 0/device.key", 1, "not a valid operator key file");
+    run_client("set-parameter quota=5 --key operator.key", 1, r#"its parameters are ["quota_m3"]"#);
     for value in [5, 6] {
         run_client(&format!("set-parameter quota_m3={value} --operator-key operator.key"), 0, "saved");
     }
@@ -52,6 +53,8 @@ fn the_client_commands_print_results_and_exit_codes() {
     run_client("status", 3, "The device has no input");
     agent.kill_process();
     run_client("status", 1, "no valid reply from the agent at");
+    run_client("status", 1, "check that the agent runs");
+    mesh.run_checked("agent .", 1, "expected a copy of the directory devices/NAME");
 }
 
 #[test]

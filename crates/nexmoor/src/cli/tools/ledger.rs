@@ -5,6 +5,7 @@ use std::io::Write as _;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use anyhow::Context as _;
@@ -199,6 +200,7 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         device: arguments.device,
         is_plain: arguments.plain,
     };
+    let has_end = arguments.interval.before.is_some();
     let mut ledger = Ledger::open_for_reading(&arguments.ledger)?;
     if matches!(arguments.by, GroupingArgument::Link) {
         anyhow::ensure!(
@@ -262,6 +264,13 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         format_time(first.start_unix_s),
         if options.total.is_some() { "not_recorded_count" } else { "gap_state" }
     );
+    let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    if has_end && options.interval_s.end > now_s {
+        eprintln!(
+            "note: --before is in the future, and cycles that have not run yet count as not recorded; omit \
+             --before to export up to the latest recorded cycle"
+        );
+    }
     Ok(Outcome::Unmet)
 }
 

@@ -29,6 +29,11 @@ pub(super) struct FleetChanges {
 }
 
 impl FleetChanges {
+    /// Returns whether the operator must install an added or replaced device.
+    pub(super) fn has_new_devices(&self) -> bool {
+        !self.added.is_empty() || !self.replaced.is_empty()
+    }
+
     pub(super) fn from_manifests(previous: &Manifest, current: &Manifest, unix_time: Duration) -> Self {
         let pending =
             current.workflow.policy.segments.last().filter(|segment| segment.start_time > unix_time);

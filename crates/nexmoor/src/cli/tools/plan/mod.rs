@@ -104,6 +104,9 @@ impl Summary {
                 "Wrote {directory}. Start the added and replaced devices from {directory}/devices/NAME, then run\n\
                  `nexmoor update-manifest {directory}` and `nexmoor start {directory}` at any other agent."
             ),
+            Some(directory) if self.changes.as_ref().is_some_and(|changes| !changes.has_new_devices()) => {
+                format!("Wrote {directory}. Run `nexmoor update-manifest {directory}` at any agent.")
+            }
             Some(directory) if self.changes.is_some() => format!(
                 "Wrote {directory}. Start the added and replaced devices from {directory}/devices/NAME, then run\n\
                  `nexmoor update-manifest {directory}` at any other agent."
