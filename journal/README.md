@@ -105,6 +105,7 @@ The [manual](../README.md#documentation) describes the present.
 | How do real processes run? | [process-cluster](decisions/process-cluster.md), [separate-machines](decisions/separate-machines.md) |
 | How is corrupt firmware injected? | [firmware-injector](decisions/firmware-injector.md) |
 | How is a run judged? | [history-checker](decisions/history-checker.md), [audit](decisions/audit.md) |
+| Does the manual suffice for a deployment? | [manual-trial](decisions/manual-trial.md) |
 | How are faults found? | [fault-search](decisions/fault-search.md), [endurance](decisions/endurance.md), [protocol-review](decisions/protocol-review.md), [library-assumptions](decisions/library-assumptions.md) |
 | What did a late answer wait for? | [named-timers](decisions/named-timers.md) |
 | How is a round's critical path traced? | [round-account](decisions/round-account.md) |
