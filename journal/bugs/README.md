@@ -410,7 +410,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
 - [restarted_proposer_lacks_phase_results](rounds/restarted_proposer_lacks_phase_results.md): A restarted proposer waited for results that its site already held
 - [restarting_leader_stops_rounds](rounds/restarting_leader_stops_rounds.md): A leader in a crash loop stopped the rounds
-- [reuse_hides_lost_region](rounds/reuse_hides_lost_region.md): Open: a reused summary delays the report of a lost region (**open**)
+- [reuse_hides_lost_region](rounds/reuse_hides_lost_region.md): Fixed: a reused summary delayed the report of a lost region
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
 - [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round
 - [second_reading_lost](rounds/second_reading_lost.md): A binding round counted the first of two readings of its window (**open**)

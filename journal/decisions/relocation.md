@@ -97,6 +97,22 @@ On later code, with faster failure detection, knowing the failures no longer sho
 - **That slower probes of dead links free the air.** With 10 s between them, the first cycle of 8 seeds took 38.1 s instead of 34.8 s, and later ones the same.
 - **That the collecting leader should have the reports during the window.** The first cycle of 8 seeds took 43.1 s instead of 44.6 s, which is within the noise.
 
+## Evidence for a move
+
+At first no endorser checked a move's cause, so a corrupt proposer could move the committees at will, even to a council that had been cut off since the last full poll.
+
+| option | verdict |
+| --- | --- |
+| Each endorser checks that its own result was late. | At 4,000 devices every result follows half of the deadline, so the check would always pass. |
+| Each endorser runs its own survey. | Up to seven more surveys, once the hedge asks the spare signers. |
+| The request for the endorsement carries the replies. | About 15 kB, sent again with each repetition. |
+| **The proposer passes the signed replies to its root once, and only before a move.** | Chosen. It can omit replies, which only hides failures. |
+
+An endorser accepts any move if the replies justify one, since only the proposer knows which new members have stayed silent. The proposer no longer adds the failed links that it alone knows, which no endorser could confirm.
+
+The second step of a move used to follow a round's time after the first, whether or not a new site had fetched the table. A manifest switch could then find no holder. That step is now a full poll, and a region changes its sites only if one of its devices is present, which takes a batch at two current sites.
+Taking one step in each cycle would have proved the same with less code, but costs a further late cycle.
+
 ## Standby links
 
 A standby link only carries traffic. Letting it make two signers neighbors while both ends confirm it would need that confirmation in every certificate's verifier, the ledger's included. Never counting it needs nothing, and is at least as safe.

@@ -145,7 +145,8 @@ fn have_common_farm(mesh: &Mesh, first: &Committee, second: &Committee) -> bool 
 
 impl Sites {
     /// Returns these sites of the region at `region_index` after a step from the `held` indexes to `indexes`, or `None` if that is not
-    /// allowed. At most one site is new, so one of the two that have stored the decided table stays (T3).
+    /// allowed. At most one site is new, so one of the two that have stored the decided table stays (T3). An available device of the region
+    /// shows that the latest full poll has had a batch, which two of these sites have stored.
     pub(crate) fn move_sites(
         &self,
         mesh: &Mesh,
@@ -161,6 +162,7 @@ impl Sites {
             && self.0.len() == held.len()
             && held.len() > FIXED_SITE_INDEX.into()
             && kept_count + 1 >= held.len()
+            && mesh.get_zone_nodes(mesh.get_regions()[region_index]).iter().any(|node| is_available(*node))
             && indexes.contains(&FIXED_SITE_INDEX)
             && (1..indexes.len()).all(|position| !indexes[..position].contains(&indexes[position])))
         .then_some(())?;
@@ -302,6 +304,15 @@ pub(crate) mod tests {
                 .is_some()
         };
         assert_eq!([&members[4..], &members[3..], &members[..1]].map(can_move), [true, false, false]);
+    }
+
+    #[test]
+    fn a_region_without_an_available_device_keeps_its_sites() {
+        let mesh = create_ring();
+        let sites = &mesh.get_first_configuration().regions[0];
+        let can_reorder =
+            |is_available| sites.move_sites(&mesh, 0, [&[0, 1, 2], &[1, 0, 2]], &|_| is_available).is_some();
+        assert_eq!([true, false].map(can_reorder), [true, false]);
     }
 
     #[test]

@@ -38,6 +38,8 @@ pub(super) struct DraftContext<'a> {
     pub trigger: RoundTrigger,
     pub summaries: &'a Summaries,
     pub disabled_regions: Vec<ZoneId>,
+    /// Since when each region has owed the previous round an aggregate.
+    pub silent_regions: BTreeMap<ZoneId, Instant>,
     pub evidence: Option<FailureEvidence>,
     pub placement: Option<crate::manifest::Placement>,
     /// How long the stages of the previous input snapshot took.
@@ -87,9 +89,13 @@ impl Drafter {
                 *best = best.or_else(|| summaries.find_decided(runtime, *region));
             }
         }
-        let describe = |(region, best): (&ZoneId, &Option<&HeldSummary>)| RegionStatus {
-            is_disabled: draft_context.disabled_regions.contains(region),
-            ..describe_region(runtime, summaries, plan, (*region, *best))
+        let describe = |(region, best): (&ZoneId, &Option<&HeldSummary>)| {
+            let status = describe_region(runtime, summaries, plan, (*region, *best));
+            RegionStatus {
+                is_disabled: draft_context.disabled_regions.contains(region),
+                silent_since: status.silent_since.or(draft_context.silent_regions.get(region).copied()),
+                ..status
+            }
         };
         let notices = summaries.list_notices().filter(|held| !held.is_fulfilled);
         let recoveries = summaries.list_summaries().filter(|held| {

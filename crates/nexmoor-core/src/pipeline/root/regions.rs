@@ -8,7 +8,7 @@ use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::transport::Audience;
 use crate::wire::{Membership, RequestBody, Threshold};
-use crate::{Mesh, NodeId, ZoneId};
+use crate::{Instant, Mesh, NodeId, ZoneId};
 
 /// Returns the first reachable proposer, if this device takes a turn beside it.
 pub(super) fn find_passed_proposer(runtime: &Runtime) -> Option<NodeId> {
@@ -43,7 +43,11 @@ pub(super) fn describe_region(
         is_unheard: plan.is_full_poll && (!is_heard || is_outdated),
         is_outdated,
         is_disabled: false,
-        was_unreadable: runtime.get_latest_proposal().unreadable_regions.contains(&region),
+        silent_since: runtime
+            .get_latest_proposal()
+            .unreadable_regions
+            .contains(&region)
+            .then_some(Instant(0)),
     }
 }
 

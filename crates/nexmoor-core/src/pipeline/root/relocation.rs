@@ -1,40 +1,51 @@
 //! Decides when the proposer asks for the failed links, and whether it then proposes a move of committees.
 //!
-//! No safety property rests on this: each endorser checks a move against the manifest (R2).
+//! No safety property rests on this: each endorser checks a move against the manifest (R2), and against the replies.
 
 use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::survey_replies::{DecidedState, SurveyReplies};
 use crate::crypto::Digest;
 use crate::manifest::{Configuration, Placement, Relocation};
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::topology::{PlacementSearch, compute_reply_interval, is_link_surveyed_by, poll_idle_radio};
+use crate::topology::{compute_reply_interval, poll_idle_radio};
 use crate::transport::Audience;
-use crate::wire::{Membership, RequestBody};
-use crate::{Instant, Mesh, NodeId};
+use crate::wire::{Item, Request, RequestBody, RoundTrigger, Signed};
+use crate::{Instant, NodeId};
 
 /// A survey that has found no better placement stands for this many cycles, unless a decision is a quarter later.
 const SURVEY_LIFETIME_CYCLES: u64 = 8;
 /// The timeouts after which a device that has not replied counts as unavailable.
 const REPLY_TIMEOUT_COUNT: u32 = 2;
+/// The most sets of devices that one survey asks.
+const MAX_SERIAL_COUNT: u32 = 8;
 
-pub(super) struct Context<'a> {
-    pub mesh: &'a Mesh,
-    pub node: NodeId,
-    pub configuration: &'a Configuration,
-    pub membership: &'a Membership,
-    /// The current cycle, which is bound.
-    pub cycle: u64,
-    /// The time from the end of its input window to its decision.
-    pub decision_time: Duration,
-    /// The links that this device knows to be failed or poor.
-    pub known_links: &'a dyn Fn() -> BTreeSet<u32>,
+fn compute_survey_id(cycle: u64, serial: u32) -> Digest {
+    Digest::compute("link survey", &(cycle, serial))
 }
 
-pub(super) enum Event<'a> {
+/// Returns whether the endorsers stay silent, as they do if they lack the replies. A move must not hold up other rounds then.
+fn is_endorsement_refused(runtime: &Runtime) -> bool {
+    runtime.rpc.find_call(Topic::Endorse).is_some_and(|call| call.get_timeout_count() > REPLY_TIMEOUT_COUNT)
+}
+
+/// Calls `visit` with the state of the latest decision, if that follows a binding round.
+fn visit_state<T>(runtime: &Runtime, visit: impl FnOnce(DecidedState<'_>) -> T) -> Option<T> {
+    let header = runtime.get_latest_proposal().get_header()?;
+    Some(visit(DecidedState {
+        mesh: &runtime.environment.mesh,
+        configuration: &runtime.get_configuration(),
+        membership: &header.membership,
+        cycle: header.get_latest_binding_cycle()?,
+    }))
+}
+
+enum Event<'a> {
     /// The binding round no longer needs the radio.
     Idle,
     Replied(NodeId, &'a [u32]),
@@ -43,10 +54,8 @@ pub(super) enum Event<'a> {
 
 #[derive(Default)]
 struct Survey {
-    failed_links: BTreeSet<u32>,
     /// The devices that have yet to reply: first the collecting leaders, and then the members that a move would add.
     pending: BTreeSet<NodeId>,
-    responsive: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
     /// Counts the sets of devices that have been asked.
     serial: u32,
@@ -64,8 +73,13 @@ enum State {
 }
 
 #[derive(Default)]
-pub(super) struct Relocator {
+pub(crate) struct Relocator {
     state: State,
+    replies: SurveyReplies,
+    /// The replies to this device's survey, which the endorsers get before a move.
+    signed_replies: Vec<Item>,
+    /// Whether the first step of the latest survey's move is decided.
+    has_moved: bool,
     /// The cycle in which the latest survey began.
     started_cycle: Option<u64>,
     /// The cycle of the latest survey that found no move, and the shortest decision time since.
@@ -75,37 +89,35 @@ pub(super) struct Relocator {
 }
 
 impl Survey {
-    fn start(context: &Context<'_>) -> Self {
-        let Context { mesh, configuration, membership, .. } = *context;
+    fn start(state: DecidedState<'_>) -> Self {
+        let DecidedState { mesh, configuration, membership, .. } = state;
         let find_leader = |shard| {
             let members = &configuration.get_collecting_site(mesh, shard).members;
             members.iter().copied().find(|member| membership.is_present(*member))
         };
-        let pending = mesh.get_shards().iter().copied().filter_map(find_leader).collect();
-        Self { failed_links: (context.known_links)(), pending, ..Self::default() }
+        Self {
+            pending: mesh.get_shards().iter().copied().filter_map(find_leader).collect(),
+            ..Self::default()
+        }
     }
 
     /// Returns the state after the last reply. A move waits until each member that it adds has replied.
-    fn conclude(mut self, context: &Context<'_>) -> State {
-        let Context { mesh, configuration, membership, cycle, .. } = *context;
-        // A leader that has died since the round has a successor, so its failed links are no reason to move.
-        let has_link =
-            |node| mesh.get_peers(node).iter().any(|peer| !self.failed_links.contains(&peer.link_index));
-        let is_present = |node| membership.is_present(node) && !self.silent.contains(&node) && has_link(node);
-        let search = PlacementSearch::new(mesh, configuration, &self.failed_links, &is_present);
-        let steps = search.list_best_steps();
-        let take_step = |held: Configuration, step| held.move_committees(mesh, step, cycle, &is_present);
-        let Some(next) =
-            steps.iter().try_fold(configuration.clone(), take_step).filter(|_| !steps.is_empty())
-        else {
-            return State::Idle;
-        };
+    fn conclude(mut self, state: DecidedState<'_>, replies: &mut SurveyReplies) -> Option<State> {
+        let DecidedState { mesh, configuration, cycle, .. } = state;
+        let steps = replies.list_steps(state, &self.silent);
+        let is_available = |node| replies.is_available(state, node) && !self.silent.contains(&node);
+        let take_step = |held: Configuration, step| held.move_committees(mesh, step, cycle, &is_available);
+        let next = steps.iter().try_fold(configuration.clone(), take_step).filter(|_| !steps.is_empty())?;
         let added =
             next.list_committees().filter(|added| configuration.list_committees().all(|held| held != *added));
         let members = added.flat_map(|committee| &committee.members).copied();
-        self.pending = members.filter(|node| is_present(*node) && !self.responsive.contains(node)).collect();
+        self.pending = members.filter(|node| is_available(*node) && !replies.has_replied(*node)).collect();
         self.serial += 1;
-        if self.pending.is_empty() { State::Proposing(steps) } else { State::Surveying(self) }
+        if self.pending.is_empty() {
+            steps.iter().all(|step| replies.admit_step(state, step)).then_some(State::Proposing(steps))
+        } else {
+            (self.serial < MAX_SERIAL_COUNT).then_some(State::Surveying(self))
+        }
     }
 }
 
@@ -115,8 +127,28 @@ impl Relocator {
         if let State::Proposing(steps) = &self.state { steps.first() } else { None }
     }
 
-    fn is_survey_due(&self, context: &Context<'_>) -> bool {
-        let Context { mesh, configuration, cycle, decision_time, .. } = *context;
+    /// Returns the round that the proposed step needs. The second step of a move needs a full poll.
+    pub fn get_trigger(&self) -> RoundTrigger {
+        match self.state {
+            State::Proposing(_) if self.has_moved => RoundTrigger::FullPoll,
+            State::Proposing(_) => RoundTrigger::Urgent,
+            _ => RoundTrigger::None,
+        }
+    }
+
+    /// Returns whether this device may endorse a round that moves to any `placement`.
+    pub fn admit_move(&mut self, runtime: &Runtime, placement: Option<&Placement>) -> bool {
+        placement.is_none_or(|placement| {
+            let admit_step = |state: DecidedState<'_>| {
+                self.replies.follow_cycle(state.cycle);
+                self.replies.admit_step(state, placement)
+            };
+            visit_state(runtime, admit_step) == Some(true)
+        })
+    }
+
+    fn is_survey_due(&self, state: DecidedState<'_>, decision_time: Duration) -> bool {
+        let DecidedState { mesh, configuration, cycle, .. } = state;
         let is_outdated = |(survey_cycle, time): (u64, Duration)| {
             cycle.abs_diff(survey_cycle) >= SURVEY_LIFETIME_CYCLES
                 || decision_time > (time + time / 4).max(mesh.get_policy().deadline / 2)
@@ -128,49 +160,64 @@ impl Relocator {
             && Relocation::find_next_exponent(configuration.relocation.as_ref(), cycle).is_some()
     }
 
-    pub fn handle_event(&mut self, context: &Context<'_>, event: Event<'_>) {
-        self.latest_survey.iter_mut().for_each(|(_, time)| *time = context.decision_time.min(*time));
-        let mut survey = match (core::mem::take(&mut self.state), event) {
-            (State::Idle, Event::Idle) if self.is_survey_due(context) => {
-                (self.started_cycle, self.latest_survey) = (Some(context.cycle), None);
-                Survey::start(context)
+    fn handle_event(&mut self, state: DecidedState<'_>, event: Event<'_>) -> Option<()> {
+        self.replies.follow_cycle(state.cycle);
+        if let Event::Replied(author, links) = event {
+            self.replies.insert_reply(state, author, links);
+        }
+        let (_, decision_time) = self.latest_decision?;
+        self.latest_survey.iter_mut().for_each(|(_, time)| *time = decision_time.min(*time));
+        let survey = match (core::mem::take(&mut self.state), event) {
+            (State::Idle, Event::Idle) if self.is_survey_due(state, decision_time) => {
+                (self.started_cycle, self.latest_survey, self.has_moved) = (Some(state.cycle), None, false);
+                self.signed_replies.clear();
+                Survey::start(state)
             }
-            (State::Surveying(mut survey), Event::Replied(author, links))
-                if survey.pending.contains(&author) =>
-            {
-                let is_own =
-                    |link: &&u32| is_link_surveyed_by(context.mesh, context.configuration, **link, author);
-                survey.failed_links.extend(links.iter().filter(is_own));
-                survey.responsive.extend(survey.pending.take(&author));
+            (State::Surveying(mut survey), Event::Replied(author, _)) => {
+                survey.pending.remove(&author);
                 survey
             }
             (State::Surveying(mut survey), Event::TimedOut) => {
                 survey.silent.append(&mut survey.pending);
                 survey
             }
-            (state, _) => return self.state = state,
+            (held, _) => {
+                self.state = held;
+                return None;
+            }
         };
-        survey.pending.retain(|node| *node != context.node);
-        self.state =
-            if survey.pending.is_empty() { survey.conclude(context) } else { State::Surveying(survey) };
+        self.state = match survey.pending.is_empty() {
+            true => survey.conclude(state, &mut self.replies).unwrap_or_default(),
+            false => State::Surveying(survey),
+        };
         if matches!(self.state, State::Idle) {
-            self.latest_survey = Some((context.cycle, context.decision_time));
+            self.latest_survey = Some((state.cycle, decision_time));
+            self.signed_replies = Vec::new();
         }
+        Some(())
     }
 
-    /// Handles `event` with the context of `runtime`, if the current cycle is bound.
-    pub fn apply_event(&mut self, runtime: &Runtime, event: Event<'_>) -> Option<()> {
-        let (environment, (cycle, decision_time)) = (&runtime.environment, self.latest_decision?);
-        let context = Context {
-            mesh: &environment.mesh,
-            node: environment.node,
-            configuration: &runtime.get_configuration(),
-            membership: &runtime.get_latest_proposal().get_header()?.membership,
-            cycle,
-            decision_time,
-            known_links: &|| runtime.get_detector().links.list_unusable_links().collect(),
-        };
-        self.handle_event(&context, event);
+    /// Handles a reply to a survey of the latest bound cycle, which this device has asked for or its proposer has passed on.
+    pub fn handle_reply(&mut self, runtime: &Runtime, signed: &Arc<Signed<Request>>, links: &[u32]) {
+        let Request { author, statement, .. } = signed.content;
+        visit_state(runtime, |state| {
+            if (0..MAX_SERIAL_COUNT).any(|serial| compute_survey_id(state.cycle, serial) == statement) {
+                if matches!(&self.state, State::Surveying(survey) if survey.pending.contains(&author)) {
+                    self.signed_replies.push(Item::Request(signed.clone()));
+                }
+                self.handle_event(state, Event::Replied(author, links));
+            }
+        });
+    }
+
+    /// Sends the replies to the other members of this device's root, once it proposes a move.
+    fn share_replies(&mut self, runtime: &mut Runtime) -> Option<()> {
+        self.get_placement()?;
+        let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
+        let root = configuration.roots.iter().find(|root| root.contains(node))?;
+        for item in core::mem::take(&mut self.signed_replies) {
+            runtime.send_item(Audience::Committee, &root.members, &item);
+        }
         Some(())
     }
 
@@ -184,6 +231,7 @@ impl Relocator {
         {
             self.state =
                 State::CatchingUp(environment.now + environment.timing.get_round_time(), steps[1..].into());
+            self.has_moved = true;
         }
         if let State::CatchingUp(end, steps) = &self.state
             && environment.poll_deadline(Timer::LinkSurvey, *end)
@@ -224,6 +272,7 @@ impl Relocator {
             || self.latest_decision.is_none_or(|(cycle, _)| cycle != position.cycle)
             || mesh.get_manifest().alternates.list_committees().next().is_none()
             || self.is_move_void(runtime, position.cycle)
+            || (self.get_placement().is_some() && is_endorsement_refused(runtime))
         {
             return self.state = State::Idle;
         }
@@ -231,12 +280,13 @@ impl Relocator {
         let delay =
             runtime.environment.timing.get_round_time() + runtime.environment.timing.get_local_timeout();
         if poll_idle_radio(runtime, delay) {
-            self.apply_event(runtime, Event::Idle);
+            visit_state(runtime, |state| self.handle_event(state, Event::Idle));
         }
+        self.share_replies(runtime);
         let State::Surveying(Survey { pending, serial, .. }) = &self.state else { return };
         let call = runtime.publish_request(
             Topic::LinkSurvey,
-            Digest::compute("link survey", &(position.cycle, serial)),
+            compute_survey_id(position.cycle, *serial),
             || RequestBody::SurveyLinks,
             |item| OutboundRequest {
                 policy: RetryPolicy { response_time: compute_reply_interval(&mesh), ..RetryPolicy::DEFAULT },
@@ -248,7 +298,7 @@ impl Relocator {
         );
         answered.into_iter().for_each(|node| call.remove_recipient(node));
         if call.get_timeout_count() >= REPLY_TIMEOUT_COUNT {
-            self.apply_event(runtime, Event::TimedOut);
+            visit_state(runtime, |state| self.handle_event(state, Event::TimedOut));
             runtime.environment.request_pass();
         }
     }
@@ -257,7 +307,9 @@ impl Relocator {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Mesh;
     use crate::manifest::alternates::tests::create_ring;
+    use crate::wire::Membership;
 
     /// Passes `events` to `relocator` in `cycle`, and returns the devices that it then waits for.
     fn handle_events<'a>(
@@ -266,17 +318,11 @@ mod tests {
         (cycle, decision_s): (u64, u64),
         events: impl IntoIterator<Item = Event<'a>>,
     ) -> Vec<NodeId> {
-        let configuration = mesh.get_first_configuration();
-        let context = Context {
-            mesh,
-            node: NodeId(110),
-            configuration,
-            membership: &Membership::default(),
-            cycle,
-            decision_time: Duration::from_secs(decision_s),
-            known_links: &BTreeSet::new,
-        };
-        events.into_iter().for_each(|event| relocator.handle_event(&context, event));
+        let (configuration, membership) = (mesh.get_first_configuration(), &Membership::default());
+        relocator.latest_decision = Some((cycle, Duration::from_secs(decision_s)));
+        for event in events {
+            relocator.handle_event(DecidedState { mesh, configuration, membership, cycle }, event);
+        }
         match &relocator.state {
             State::Surveying(survey) => survey.pending.iter().copied().collect(),
             _ => Vec::new(),

@@ -1,8 +1,11 @@
 //! Committees move when failed links have put them far apart, and return afterwards (R2).
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Configuration, Placement};
-use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
@@ -37,7 +40,7 @@ fn create_cut_ring(cycle_count: usize, until_cycle: usize) -> Scenario {
         .fold(scenario, |scenario, cycle| scenario.add_readings(cycle, |_| vec![1.0 + cycle as f64]))
 }
 
-fn get_configuration(simulation: &Simulation, node: u32) -> std::sync::Arc<Configuration> {
+fn get_configuration(simulation: &Simulation, node: u32) -> Arc<Configuration> {
     simulation.get_status(NodeId(node)).unwrap().configuration
 }
 
@@ -57,6 +60,41 @@ fn a_cut_through_the_center_is_repaired_and_the_committees_return_once_it_has_he
     assert_eq!((&configuration.council, &configuration.roots), (&planned.council, &planned.roots));
     assert_total(&mut simulation, 0..NODE_COUNT, 12.0 * f64::from(NODE_COUNT));
     assert_eq!(simulation.get_violations(), []);
+}
+
+/// A corrupt proposer that moves without a cause has no such replies to show.
+#[test]
+fn the_root_endorses_no_move_without_the_replies_of_the_survey() {
+    let scenario = create_cut_ring(3, 1000);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    edit_messages(&mut simulation, [proposer], |message| {
+        !matches!(message, Message::Routed(Envelope { item: Item::Request(signed), .. })
+            if matches!(signed.content.body, RequestBody::FailedLinks(_)))
+    });
+    simulation.run_until(2.0 * PERIOD_S + 100.0);
+    assert_eq!(get_configuration(&simulation, 0).relocation, None);
+    assert_total(&mut simulation, 0..NODE_COUNT, 3.0 * f64::from(NODE_COUNT));
+}
+
+/// Only the batches of a full poll show that two of the first step's sites hold a table, of which the second step replaces one.
+#[test]
+fn the_second_step_of_a_move_is_a_full_poll() {
+    let mut simulation = Simulation::new(&create_cut_ring(2, 1000), 1).unwrap();
+    let changes = Arc::new(Mutex::new(BTreeMap::new()));
+    let observed = changes.clone();
+    drop_items_if_sent(&mut simulation, move |item| {
+        if let Item::Decision(decision) = item
+            && let proposal = &decision.content.proposal
+            && proposal.configuration.is_some()
+        {
+            observed.lock().unwrap().insert(proposal.round, proposal.full_poll_round == proposal.round);
+        }
+        false
+    });
+    simulation.run_until(2.0 * PERIOD_S);
+    assert!(get_configuration(&simulation, 0).relocation.as_ref().is_some_and(|moved| moved.is_second_step));
+    assert_eq!(Vec::from_iter(changes.lock().unwrap().values().copied()), [false, true]);
 }
 
 /// The proof of a moved council starts at the planned one, and a new manifest has to find the moved members and tables.

@@ -39,12 +39,6 @@ impl Run {
         Self { simulation, device, observer, failed }
     }
 
-    /// Submits an input at the observer, and asks for a full poll. Any other round may reuse the first region's summary.
-    fn start_full_poll(&mut self) {
-        self.simulation.submit_input(self.observer, &[2.0]).unwrap();
-        self.simulation.update_agent(self.observer, |agent, now| agent.request_fresh_round(now));
-    }
-
     /// Replaces the list of suspended devices.
     fn suspend_nodes(&mut self, nodes: &[NodeId]) {
         let devices = &self.simulation.get_mesh().get_manifest().devices;
@@ -179,7 +173,7 @@ fn a_dead_site_is_replaced_although_all_other_devices_restart() {
 fn a_region_is_missing_until_one_of_its_sites_returns() {
     let mut run = Run::start(&[0, 1, 2], FaultKind::Crash, 120.0, Fault::NEVER_S);
     let end_s = run.simulation.get_time_s() + 120.0;
-    run.start_full_poll();
+    run.simulation.submit_input(run.observer, &[2.0]).unwrap();
     run.assert_missing(&run.list_region_nodes());
     run.simulation.run_until(end_s);
     run.assert_total(&[run.device], 101.0);
@@ -193,7 +187,7 @@ fn an_input_counts_or_the_region_is_missing_while_all_of_its_sites_are_lost() {
     {
         let mut run = Run::start(&[0, 1, 2], kind.clone(), outage_s, Fault::NEVER_S);
         let (end_s, observer, mut region) =
-            (run.simulation.get_time_s() + 120.0, run.observer, run.list_region_nodes());
+            (run.simulation.get_time_s() + 60.0, run.observer, run.list_region_nodes());
         region.sort_unstable();
         run.simulation.submit_input(observer, &[2.0]).unwrap();
         let is_answered = run.simulation.wait_until(2.0 * SETTLE_S, |mesh| {
@@ -202,10 +196,10 @@ fn an_input_counts_or_the_region_is_missing_while_all_of_its_sites_are_lost() {
         assert!(is_answered, "{kind:?}: {:?}", get_answer(&run.simulation, observer.0, MEAN));
         let is_wrong = |mesh: &Simulation| get_total(mesh, observer).is_some_and(|total| total != 101.0);
         assert!(!run.simulation.wait_until(end_s - run.simulation.get_time_s(), is_wrong), "{kind:?}");
+        assert_eq!(get_answer(&run.simulation, observer.0, MEAN).missing, region, "{kind:?}");
+        assert!(!run.simulation.wait_until(60.0, is_wrong), "{kind:?}");
         if outage_s == 120.0 {
             run.assert_total(&[run.device], 101.0);
-        } else {
-            assert_eq!(get_answer(&run.simulation, observer.0, MEAN).missing, region, "{kind:?}");
         }
     }
 }
@@ -234,7 +228,7 @@ fn a_region_that_has_lost_its_table_is_suspended_and_resumed() {
         let (end_s, region, failed) =
             (run.simulation.get_time_s() + 220.0, run.list_region_nodes(), run.failed.clone());
         let dead = if is_dead { failed.clone() } else { Vec::new() };
-        run.start_full_poll();
+        run.simulation.submit_input(run.observer, &[2.0]).unwrap();
         run.assert_missing(&region);
         run.suspend_nodes(&region);
         run.assert_total(&[&region[..], &dead].concat(), 97.0 - region.len() as f64);
