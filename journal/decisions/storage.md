@@ -1,6 +1,6 @@
 # Storing the agent's state
 
-> The slots now hold a log of deltas, with one copy in each: [device-budget.md](device-budget.md).
+> The slots now hold a log of deltas, with two copies of each page: [device-budget.md](device-budget.md).
 
 ## Problem
 

@@ -28,7 +28,7 @@ const OLD_LOG_NAME: &str = "archive.old";
 /// A log holds provisional parts beside the final ones.
 const MAX_LOG_BYTES: usize = 2 * MAX_ARCHIVE_BYTES;
 /// The free space that a write must leave, so that the state's slots can still grow to their limit.
-const RESERVED_BYTES: u64 = 5 << 20;
+const RESERVED_BYTES: u64 = 7 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 struct ArchiveFiles {

@@ -2,11 +2,12 @@
 //!
 //! An entry is the LZ4 block of a state, with the previous state as its dictionary, so most take one page. Each entry
 //! starts a page, so a torn write harms no earlier one. The pages after the last entry are fillers, or older than the
-//! snapshot, so a page that fails its checksum is always a fault.
+//! snapshot, so a page that fails its checksum is always a fault. Each page is stored twice, so a slot by itself
+//! tolerates a bad block.
 
 use nexmoor_core::crypto::Digest;
 
-use super::slot::{FORMAT_VERSION, MAX_PAYLOAD_BYTES, MAX_STATE_BYTES, PAGE_BYTES, Record};
+use super::slot::{FORMAT_VERSION, MAX_PAYLOAD_BYTES, MAX_STATE_BYTES, PAGE_BYTES, PAIR_BYTES, Record};
 
 /// A page's payload is `durable sequence | is last | data`.
 const MAX_DATA_BYTES: usize = MAX_PAYLOAD_BYTES - 9;
@@ -18,7 +19,7 @@ pub(super) struct Version {
     pub state: Vec<u8>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Page<'a> {
     sequence: u64,
     /// The sequence of the latest write that had succeeded when this page was written.
@@ -32,6 +33,15 @@ impl<'a> Page<'a> {
     fn encode_page(self) -> Vec<u8> {
         let payload = [&self.durable_sequence.to_le_bytes()[..], &[self.is_last.into()], self.data].concat();
         Record { format_version: FORMAT_VERSION, sequence: self.sequence, state: &payload }.encode_record()
+    }
+
+    fn encode_pair(self) -> Vec<u8> {
+        self.encode_page().repeat(2)
+    }
+
+    /// Returns the intact copy that was written last. Intact copies differ only after a torn write.
+    fn select_copy(copies: &[Option<Self>]) -> Option<Self> {
+        copies.iter().flatten().max_by_key(|page| (page.durable_sequence, page.sequence)).copied()
     }
 
     fn decode_page(bytes: &'a [u8]) -> Option<Self> {
@@ -55,17 +65,17 @@ pub(super) fn encode_entry(state: &[u8], dictionary: &[u8], sequence: u64, durab
         [&Digest::compute("slot state", state).0[..], &(state.len() as u32).to_le_bytes(), &block].concat();
     let chunks = entry.chunks(MAX_DATA_BYTES);
     let last_index = chunks.len() - 1;
-    let encode_page =
-        |(index, data)| Page { sequence, durable_sequence, is_last: index == last_index, data }.encode_page();
-    chunks.enumerate().flat_map(encode_page).collect()
+    let encode_pair =
+        |(index, data)| Page { sequence, durable_sequence, is_last: index == last_index, data }.encode_pair();
+    chunks.enumerate().flat_map(encode_pair).collect()
 }
 
 /// Returns `byte_count` bytes of pages that belong to no entry. Like the entries that they overwrite, they prove that the
 /// write `durable_sequence` has succeeded.
 pub(super) fn encode_fillers(byte_count: usize, durable_sequence: u64) -> Vec<u8> {
     Page { sequence: 0, durable_sequence, is_last: false, data: &[] }
-        .encode_page()
-        .repeat(byte_count / PAGE_BYTES)
+        .encode_pair()
+        .repeat(byte_count / PAIR_BYTES)
 }
 
 /// Returns the state of the entry at the start of `pages`, and its number of pages.
@@ -98,6 +108,8 @@ pub(super) struct SlotContent {
     pub has_intact_end: bool,
     /// The offset of that page.
     pub end_offset: usize,
+    /// The offset and the correct content of each copy that differs from its page, up to the intact end.
+    pub repairs: Vec<(usize, Vec<u8>)>,
     /// Whether some part fails its checksum.
     pub is_damaged: bool,
     /// The highest sequence in any intact part, or 0.
@@ -115,24 +127,28 @@ impl SlotContent {
         if let Some(record) = records.iter().find(|record| record.format_version != 1) {
             return Err(record.format_version);
         }
-        let pages = Vec::from_iter(content.chunks(PAGE_BYTES).map(Page::decode_page));
+        let mut copies = Vec::from_iter(content.chunks(PAGE_BYTES).map(Page::decode_page));
+        copies.resize(copies.len().next_multiple_of(2), None);
+        let pages = Vec::from_iter(copies.chunks(2).map(Page::select_copy));
         let (mut latest, mut end_index) = (Version::default(), 0);
         while let Some((version, page_count)) = decode_entry(&pages[end_index..], &latest) {
             (latest, end_index) = (version, end_index + page_count);
         }
-        let sequences = pages
+        let sequences = copies
             .iter()
             .flatten()
             .map(|page| page.sequence)
             .chain(records.iter().map(|record| record.sequence));
+        let has_intact_end =
+            pages.get(end_index).copied().flatten().is_some_and(|page| page.sequence < latest.sequence);
+        let repairs = (0..2 * (end_index + usize::from(has_intact_end)))
+            .filter(|index| copies[*index] != pages[index / 2])
+            .filter_map(|index| Some((index * PAGE_BYTES, pages[index / 2]?.encode_page())));
         let mut slot = Self {
-            has_intact_end: pages
-                .get(end_index)
-                .copied()
-                .flatten()
-                .is_some_and(|page| page.sequence < latest.sequence),
-            end_offset: end_index * PAGE_BYTES,
-            is_damaged: pages.iter().any(Option::is_none),
+            has_intact_end,
+            end_offset: end_index * PAIR_BYTES,
+            repairs: repairs.collect(),
+            is_damaged: copies.iter().any(Option::is_none),
             max_sequence: sequences.max().unwrap_or(0),
             durable_sequence: pages.iter().flatten().map(|page| page.durable_sequence).max().unwrap_or(0),
             latest: (end_index > 0).then_some(latest),

@@ -1,7 +1,8 @@
 //! The data directory: an exclusive lock and two slot files to which each write goes, one after the other.
 //!
 //! A slot is written only while the other holds a durable state, so a torn or failed write cannot lose it. A write
-//! ends after both, so neither can the loss of a slot.
+//! ends after both, so neither can the loss of a slot. Each slot holds two copies, so a bad block in addition to one of
+//! these faults loses nothing, and neither do any three bad blocks.
 //! journal/decisions/storage.md compares the alternatives.
 
 mod log;
@@ -11,7 +12,8 @@ mod tests;
 mod writer;
 
 use std::fs::{DirBuilder, File, Metadata, TryLockError};
-use std::io::{self, Read};
+use std::io;
+use std::mem::take;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 
@@ -19,14 +21,14 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
 use self::log::{SlotContent, Version, encode_entry, encode_fillers, select_slot};
-use self::slot::{FORMAT_VERSION, MAX_FILE_BYTES, MAX_STATE_BYTES, PAGE_BYTES};
+use self::slot::{FORMAT_VERSION, MAX_FILE_BYTES, MAX_STATE_BYTES, PAGE_BYTES, PAIR_BYTES};
 pub(crate) use self::writer::{WriteResult, Writer};
 use crate::FileError;
 use crate::device_directory::get_parent_directory;
 
 const SLOT_NAMES: [&str; 2] = ["state.0", "state.1"];
 /// A slot has room for this many snapshots, so that few writes are one.
-const SNAPSHOTS_PER_SLOT: usize = 16;
+const SNAPSHOTS_PER_SLOT: usize = 8;
 /// The bytes that a disk writes atomically. They hold a filler's whole record.
 const SECTOR_BYTES: usize = 512;
 /// The attempts of [`Store::read_state`].
@@ -69,6 +71,8 @@ pub(crate) struct Store {
     next_slot: usize,
     /// The offset of the page after that state, if the other slot lacks it since the start.
     missing_end_offset: Option<usize>,
+    /// The [`SlotContent::repairs`] of the other slot, until the first write.
+    repairs: Vec<(usize, Vec<u8>)>,
     /// Whether `next_slot` may hold the state of a failed write.
     may_hold_refused_state: bool,
     is_directory_synced: bool,
@@ -106,6 +110,7 @@ impl Store {
             ends: [None; 2],
             next_slot: 0,
             missing_end_offset: None,
+            repairs: Vec::new(),
             may_hold_refused_state: false,
             is_directory_synced: false,
         };
@@ -128,6 +133,7 @@ impl Store {
         if let Some(slot) = selected {
             (store.next_slot, store.durable) = (1 - slot, slots[slot].latest.take().unwrap_or_default());
             store.missing_end_offset = (!slots[slot].has_intact_end).then_some(slots[slot].end_offset);
+            store.repairs = take(&mut slots[slot].repairs);
         } else {
             // The damage may hide the next write, so no torn write may revive a state before it.
             store.sequence = store.sequence.saturating_add(1);
@@ -139,7 +145,7 @@ impl Store {
         Ok((store, Recovery { state, damage, has_completed_write }))
     }
 
-    /// Returns a slot's content, or `None` if it does not exist. Bytes after a device error are left out.
+    /// Returns a slot's content, or `None` if it does not exist. A page with a device error reads as zeros.
     fn read_slot(&self, slot: usize) -> io::Result<Option<Vec<u8>>> {
         let file = match self.open_slot(slot, OFlags::RDONLY) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -149,11 +155,8 @@ impl Store {
         // A killed agent may have left this slot only in the page cache. It must be durable before the other
         // slot is overwritten. A read-only file system may refuse the call, and has nothing to flush.
         let _ = file.sync_data();
-        let mut content = Vec::new();
-        match file.take(MAX_FILE_BYTES as u64).read_to_end(&mut content) {
-            Err(error) if !is_media_error(&error) => Err(error),
-            _ => Ok(Some(content)),
-        }
+        let file_bytes = file.metadata()?.len().min(MAX_FILE_BYTES as u64) as usize;
+        read_pages(file_bytes, |page, offset| file.read_exact_at(page, offset)).map(Some)
     }
 
     /// Durably replaces the state. After an error, the previous state stays and the call may be repeated.
@@ -162,9 +165,13 @@ impl Store {
             let message = format!("the state has {} bytes; the limit is {MAX_STATE_BYTES}", state.len());
             return Err(io::Error::other(message));
         }
-        // Otherwise the proof of the durable state is only in the slot that this write may tear.
+        // Otherwise the proof of the durable state, or its second copy, is only in the slot that this write may tear.
         if let Some(offset) = self.missing_end_offset.take() {
             let _ = self.confirm_durable_state(offset);
+        }
+        let repairs = take(&mut self.repairs);
+        if !repairs.is_empty() {
+            let _ = self.patch_durable_slot(&repairs);
         }
         self.sequence = self.sequence.saturating_add(1);
         let entry = encode_entry(state, &self.durable.state, self.sequence, self.durable.sequence);
@@ -174,7 +181,7 @@ impl Store {
         let has_second_copy = self.write_slot(self.next_slot, state, &entry).is_ok();
         (self.durable, self.may_hold_refused_state) =
             (Version { sequence: self.sequence, state: state.into() }, false);
-        // Otherwise a bad block in the only copy looks like a torn write, and the other slot yields the previous state.
+        // Otherwise bad blocks in the only slot with this state look like a torn write, and the other slot yields the previous state.
         if let Some(end) = self.ends[1 - self.next_slot].take_if(|_| !has_second_copy) {
             let _ = self.confirm_durable_state(end.offset);
         }
@@ -183,9 +190,14 @@ impl Store {
 
     /// Writes a filler at `end_offset` of the slot with the durable state, so that this slot alone proves that state.
     fn confirm_durable_state(&self, end_offset: usize) -> io::Result<()> {
+        let filler = &encode_fillers(PAIR_BYTES, self.durable.sequence)[..SECTOR_BYTES];
+        self.patch_durable_slot(&[end_offset, end_offset + PAGE_BYTES].map(|offset| (offset, filler.into())))
+    }
+
+    /// Writes each of `patches` at its offset in the slot with the durable state.
+    fn patch_durable_slot(&self, patches: &[(usize, Vec<u8>)]) -> io::Result<()> {
         let file = self.open_slot(1 - self.next_slot, OFlags::WRONLY)?;
-        let filler = encode_fillers(PAGE_BYTES, self.durable.sequence);
-        file.write_all_at(&filler[..SECTOR_BYTES], end_offset as u64)?;
+        patches.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset as u64))?;
         file.sync_data()
     }
 
@@ -198,7 +210,7 @@ impl Store {
         entry: &[u8],
     ) -> io::Result<usize> {
         let metadata = file.metadata()?;
-        let file_bytes = (metadata.len().min(MAX_FILE_BYTES as u64) as usize).next_multiple_of(PAGE_BYTES);
+        let file_bytes = (metadata.len().min(MAX_FILE_BYTES as u64) as usize).next_multiple_of(PAIR_BYTES);
         let end = end.filter(|end| end.file_state == get_file_state(&metadata));
         // The last page holds no entry, so that an intact page follows each.
         if let Some(end) = end.filter(|end| end.offset + entry.len() < file_bytes) {
@@ -209,7 +221,7 @@ impl Store {
         }
         let mut content = encode_entry(state, &[], self.sequence, self.durable.sequence);
         let snapshot_bytes = content.len();
-        let required_bytes = file_bytes.max(snapshot_bytes + PAGE_BYTES);
+        let required_bytes = file_bytes.max(snapshot_bytes + PAIR_BYTES);
         // Linux marks pages clean when fsync fails, so a retry is valid only because it rewrites every page.
         if end.is_none() || required_bytes > file_bytes {
             content.extend(encode_fillers(required_bytes - snapshot_bytes, self.durable.sequence));
@@ -272,6 +284,23 @@ impl Store {
         let mode = Mode::RUSR | Mode::WUSR;
         Ok(rustix::fs::openat(&self.directory, SLOT_NAMES[slot], flags | OFlags::CLOEXEC, mode)?.into())
     }
+}
+
+/// Returns `file_bytes` bytes from `read_page`, with zeros for each page that is a bad block or has been cut off.
+fn read_pages(
+    file_bytes: usize,
+    read_page: impl Fn(&mut [u8], u64) -> io::Result<()>,
+) -> io::Result<Vec<u8>> {
+    let mut content = vec![0; file_bytes];
+    for (index, page) in content.chunks_mut(PAGE_BYTES).enumerate() {
+        match read_page(page, (index * PAGE_BYTES) as u64) {
+            Err(error) if is_media_error(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
+                page.fill(0)
+            }
+            result => result?,
+        }
+    }
+    Ok(content)
 }
 
 /// Returns whether `error` reports a bad block, or metadata that has failed the file system's checks.

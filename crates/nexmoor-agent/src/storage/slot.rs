@@ -1,15 +1,18 @@
 //! The checksummed records of which a slot file consists.
 //!
 //! A record is `checksum | format version | sequence | length | state`, with little-endian integers. A file of format
-//! version 1 has two identical records, each padded to half of the file. In version 2, each page is a record.
+//! version 1 has two identical records, each padded to half of the file. In version 2, each page is a record,
+//! and each even page has a copy in the next.
 
 use nexmoor_core::crypto::Digest;
 
 pub(super) const FORMAT_VERSION: u8 = 2;
-/// The largest state, which bounds the slots to four times this size, plus padding.
 pub(super) const MAX_STATE_BYTES: usize = 1 << 20;
-pub(super) const MAX_FILE_BYTES: usize = 2 * (MAX_STATE_BYTES + PAGE_BYTES);
+/// It has room for two copies of the largest state, also if that does not compress.
+pub(super) const MAX_FILE_BYTES: usize = 3 * MAX_STATE_BYTES;
 pub(super) const PAGE_BYTES: usize = 4096;
+/// A page and its copy.
+pub(super) const PAIR_BYTES: usize = 2 * PAGE_BYTES;
 /// The longest `state` of a record that fits in a page.
 pub(super) const MAX_PAYLOAD_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES - HEADER_BYTES;
 const CHECKSUM_BYTES: usize = 20;

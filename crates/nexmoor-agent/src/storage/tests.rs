@@ -69,7 +69,7 @@ fn a_bit_flip_in_any_record_is_reported_and_loses_nothing() {
     for name in SLOT_NAMES {
         let path = directory.path().join(name);
         let original = fs::read(&path).unwrap();
-        for offset in (0..4).flat_map(|page| page * PAGE_BYTES..page * PAGE_BYTES + 42) {
+        for offset in (0..8).flat_map(|page| page * PAGE_BYTES..page * PAGE_BYTES + 42) {
             let mut content = original.clone();
             content[offset] ^= 1 << (offset % 8);
             File::options().write(true).open(&path).unwrap().write_all_at(&content, 0).unwrap();
@@ -81,61 +81,156 @@ fn a_bit_flip_in_any_record_is_reported_and_loses_nothing() {
     }
 }
 
-/// The writes include appended entries and snapshots of one and of several pages, and the conversion of format version 1.
 #[test]
-fn a_torn_write_gives_the_previous_or_the_new_state_and_two_bad_blocks_never_an_older_one() {
+fn a_torn_write_gives_the_previous_or_the_new_state() {
+    let directory = create_written_directory();
+    let (before, new_state) = (read_slots(&directory), generate_bytes(0, 1400));
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    let first_slot = store.next_slot;
+    store.write_state(&new_state).unwrap();
+    let new_content = &read_slots(&directory)[first_slot];
+    // Each bit chooses whether one of the six sectors that hold a record reached the disk.
+    for sector_mask in 0..64 {
+        let mut contents = before.clone();
+        for bit in (0..6).filter(|bit| sector_mask & 1 << bit != 0) {
+            let start = bit / 3 * PAGE_BYTES + bit % 3 * SECTOR_BYTES;
+            contents[first_slot][start..][..SECTOR_BYTES]
+                .copy_from_slice(&new_content[start..][..SECTOR_BYTES]);
+        }
+        let has_new_record = sector_mask & 7 == 7 || sector_mask >> 3 == 7;
+        let expected = if has_new_record { &new_state[..] } else { b"third" };
+        assert_eq!(recover_state(&contents).as_deref(), Some(expected), "mask {sector_mask}");
+    }
+}
+
+/// One write, with the slots before and after it.
+struct ObservedWrite {
+    states: [Vec<u8>; 2],
+    before: [Vec<u8>; 2],
+    after: [Vec<u8>; 2],
+    first_slot: usize,
+    changed_pages: Vec<usize>,
+}
+
+/// Returns the conversion of format version 1, and appended entries and snapshots of one and of several pages.
+fn observe_writes() -> Vec<ObservedWrite> {
     let (directory, mut state) = (TempDir::new().unwrap(), generate_bytes(0, 5000));
     let former = Record { format_version: 1, sequence: 7, state: &state }.encode_record().repeat(2);
     SLOT_NAMES.iter().for_each(|name| fs::write(directory.path().join(name), &former).unwrap());
     let (mut store, recovery) = Store::open(directory.path()).unwrap();
     assert_eq!((recovery.state.as_ref(), recovery.damage), (Some(&state), None));
-    let mut snapshot_count = 0;
-    for index in 1..26 {
+    let writes = Vec::from_iter((1..13).map(|index| {
         let (previous, before, first_slot) = (state.clone(), read_slots(&directory), store.next_slot);
         state =
             if index % 3 == 0 { [&state[1..], &[index as u8]].concat() } else { generate_bytes(index, 5000) };
         store.write_state(&state).unwrap();
         let after = read_slots(&directory);
-        let mut changed = list_changed_pages(&before[first_slot], &after[first_slot]);
-        snapshot_count += usize::from(changed[0] == 0);
-        changed.truncate(4);
-        // Each digit chooses whether none, the first sector or all of one changed page reached the disk.
-        for (slot, choice) in [first_slot, 1 - first_slot]
-            .into_iter()
-            .flat_map(|slot| (0..3_usize.pow(changed.len() as u32)).map(move |choice| (slot, choice)))
-        {
-            let mut torn = if slot == first_slot { before.clone() } else { after.clone() };
-            torn[slot] = before[slot].clone();
-            for (digit, page) in changed.iter().enumerate() {
-                let range = page * PAGE_BYTES
-                    ..page * PAGE_BYTES + [0, 512, PAGE_BYTES][choice / 3_usize.pow(digit as u32) % 3];
-                torn[slot].resize(torn[slot].len().max(range.end), 0);
-                torn[slot][range.clone()].copy_from_slice(&after[slot][range]);
-            }
-            let recovered = recover_state(&torn).unwrap();
-            assert!(
-                recovered == state || (slot == first_slot && recovered == previous),
-                "write {index}, choice {choice}"
-            );
-        }
-        let pages = [0, 1, changed[0], changed[changed.len() - 1], changed[changed.len() - 1] + 1]
-            .map(|page| page % 32);
-        for bad_pages in pages.into_iter().flat_map(|first| pages.map(|second| [first, second])) {
-            let mut damaged = after.clone();
-            damaged[0][bad_pages[0] * PAGE_BYTES..][..PAGE_BYTES].fill(0);
-            assert_eq!(recover_state(&damaged).as_ref(), Some(&state), "write {index}, {bad_pages:?}");
-            damaged[1][bad_pages[1] * PAGE_BYTES..][..PAGE_BYTES].fill(0);
-            assert!(
-                recover_state(&damaged).is_none_or(|recovered| recovered == state),
-                "write {index}, {bad_pages:?}"
-            );
-        }
+        let changed_pages = list_changed_pages(&before[first_slot], &after[first_slot]);
+        ObservedWrite { states: [previous, state.clone()], before, after, first_slot, changed_pages }
+    }));
+    assert_eq!(writes.iter().filter(|write| write.changed_pages[0] == 0).count(), 2);
+    writes
+}
+
+/// Returns `contents` with zeros in each (slot, page) of `bad_blocks`.
+fn erase_blocks(
+    contents: &[Vec<u8>; 2],
+    bad_blocks: impl IntoIterator<Item = (usize, usize)>,
+) -> [Vec<u8>; 2] {
+    let mut damaged = contents.clone();
+    for (slot, page) in bad_blocks {
+        damaged[slot].chunks_mut(PAGE_BYTES).nth(page).into_iter().for_each(|bytes| bytes.fill(0));
     }
-    assert_eq!(snapshot_count, 2);
+    damaged
 }
 
 #[test]
-fn a_small_change_of_a_large_state_writes_one_page_of_each_slot() {
+fn a_torn_write_and_a_bad_block_in_the_other_slot_lose_nothing() {
+    for (index, write) in observe_writes().iter().enumerate() {
+        let ObservedWrite { states: [previous, state], before, after, first_slot, changed_pages } = write;
+        let changed = &changed_pages[..changed_pages.len().min(5)];
+        // Each digit chooses whether none, the first sector or all of one changed page reached the disk.
+        for (slot, choice) in
+            (0..2).flat_map(|slot| (0..3_usize.pow(changed.len() as u32)).map(move |choice| (slot, choice)))
+        {
+            let mut torn = if slot == *first_slot { before.clone() } else { after.clone() };
+            torn[slot] = before[slot].clone();
+            let mut is_pair_written = vec![false; changed.len().min(4) / 2];
+            for (digit, page) in changed.iter().enumerate() {
+                let byte_count = [0, SECTOR_BYTES, PAGE_BYTES][choice / 3_usize.pow(digit as u32) % 3];
+                let range = page * PAGE_BYTES..page * PAGE_BYTES + byte_count;
+                torn[slot].resize(torn[slot].len().max(range.end), 0);
+                torn[slot][range.clone()].copy_from_slice(&after[slot][range]);
+                let page_bytes = page * PAGE_BYTES..(page + 1) * PAGE_BYTES;
+                let is_written = torn[slot].get(page_bytes.clone()).is_some_and(|bytes| {
+                    Record::decode_record(bytes) == Record::decode_record(&after[slot][page_bytes])
+                });
+                is_pair_written.get_mut(digit / 2).into_iter().for_each(|is_any| *is_any |= is_written);
+            }
+            let expected =
+                if slot != *first_slot || !is_pair_written.contains(&false) { state } else { previous };
+            for bad_page in (0..3).chain(changed[0].saturating_sub(2)..changed[0] + 6) {
+                let recovered = recover_state(&erase_blocks(&torn, [(1 - slot, bad_page)]));
+                assert!(
+                    recovered.as_ref() == Some(expected),
+                    "write {index}, choice {choice}, page {bad_page}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn three_bad_blocks_or_a_lost_slot_and_one_lose_nothing_and_four_never_give_an_older_state() {
+    for (index, ObservedWrite { states: [_, state], after, changed_pages, .. }) in
+        observe_writes().iter().enumerate()
+    {
+        let pairs = [0, changed_pages[0] / 2, changed_pages[changed_pages.len() - 1] / 2 + 1];
+        let pages = pairs.into_iter().flat_map(|pair| [2 * pair, 2 * pair + 1]);
+        let blocks = Vec::from_iter(pages.flat_map(|page| [(0, page), (1, page)]));
+        for mask in (0_u32..1 << blocks.len()).filter(|mask| mask.count_ones() <= 4) {
+            let bad_blocks = (0..blocks.len()).filter(|bit| mask & 1 << bit != 0).map(|bit| blocks[bit]);
+            let recovered = recover_state(&erase_blocks(after, bad_blocks));
+            let is_tolerated = recovered.map_or(mask.count_ones() == 4, |recovered| recovered == *state);
+            assert!(is_tolerated, "write {index}, mask {mask:b}");
+        }
+        for (slot, page) in (0..after[0].len() / PAGE_BYTES).flat_map(|page| [(0, page), (1, page)]) {
+            let mut damaged = erase_blocks(after, [(slot, page)]);
+            damaged[1 - slot].clear();
+            assert!(recover_state(&damaged).as_ref() == Some(state), "write {index}, page {page}");
+        }
+    }
+}
+
+#[test]
+fn a_page_with_a_read_error_hides_no_other_page() {
+    let [content, _] = read_slots(&create_written_directory());
+    let read_content = |code: Errno| {
+        read_pages(content.len(), |page, offset| {
+            page.copy_from_slice(&content[offset as usize..][..PAGE_BYTES]);
+            if offset == 0 { Err(code.into()) } else { Ok(()) }
+        })
+    };
+    assert_eq!(
+        recover_state(&[read_content(Errno::IO).unwrap(), Vec::new()]).as_deref(),
+        Some(&b"third"[..])
+    );
+    assert!(read_content(Errno::NOMEM).is_err());
+}
+
+#[test]
+fn a_state_with_one_intact_copy_gets_its_second_before_the_other_slot_is_written() {
+    let directory = create_written_directory();
+    let contents = erase_blocks(&read_slots(&directory), [(0, 5)]);
+    fs::write(directory.path().join("state.0"), &contents[0]).unwrap();
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    assert!(write_with_failing_slot(&mut store, &directory, 1, b"refused").is_err());
+    let [repaired, _] = erase_blocks(&read_slots(&directory), [(0, 4)]);
+    assert_eq!(recover_state(&[repaired, Vec::new()]).as_deref(), Some(&b"third"[..]));
+}
+
+#[test]
+fn a_small_change_of_a_large_state_writes_one_pair_of_pages_in_each_slot() {
     let (directory, mut state) = (TempDir::new().unwrap(), generate_bytes(0, 24_000));
     let (mut store, _) = Store::open(directory.path()).unwrap();
     store.write_state(&state).unwrap();
@@ -145,7 +240,7 @@ fn a_small_change_of_a_large_state_writes_one_page_of_each_slot() {
         state.splice(20_000..20_100, generate_bytes(100 + index, 700));
         store.write_state(&state).unwrap();
         let after = read_slots(&directory);
-        assert_eq!([0, 1].map(|slot| list_changed_pages(&before[slot], &after[slot]).len()), [1, 1]);
+        assert_eq!([0, 1].map(|slot| list_changed_pages(&before[slot], &after[slot]).len()), [2, 2]);
         assert_eq!(recover_state(&after).as_ref(), Some(&state));
     }
 }
@@ -157,7 +252,7 @@ fn a_slot_that_has_missed_writes_is_not_taken_for_the_latest() {
     let (mut store, _) = Store::open(directory.path()).unwrap();
     ["fourth", "fifth"].into_iter().for_each(|state| store.write_state(state.as_bytes()).unwrap());
     let [_, mut damaged] = read_slots(&directory);
-    damaged[0] ^= 1;
+    damaged[..PAIR_BYTES].fill(0);
     assert_eq!(recover_state(&[outdated, damaged]), None);
 }
 
@@ -297,7 +392,7 @@ fn write_with_failing_slot(
 #[test]
 fn power_losses_in_two_successive_boots_lose_no_state() {
     let former = Record { format_version: 1, sequence: 7, state: b"former" }.encode_record().repeat(2);
-    for tail in [&former[PAGE_BYTES..], &[0; PAGE_BYTES], &[]] {
+    for tail in [&former[..], &[0; PAIR_BYTES], &[]] {
         let directory = TempDir::new().unwrap();
         let torn = [&encode_entry(b"first boot", &[], 8, 7), tail].concat();
         fs::write(directory.path().join("state.0"), &former).unwrap();
@@ -311,7 +406,7 @@ fn power_losses_in_two_successive_boots_lose_no_state() {
 }
 
 #[test]
-fn a_bad_block_after_a_failed_second_copy_never_gives_the_previous_state() {
+fn bad_blocks_after_a_failed_second_copy_never_give_the_previous_state() {
     let directory = create_written_directory();
     let (mut store, _) = Store::open(directory.path()).unwrap();
     store.write_state(b"fourth").unwrap();
@@ -319,7 +414,9 @@ fn a_bad_block_after_a_failed_second_copy_never_gives_the_previous_state() {
     write_with_failing_slot(&mut store, &directory, 1 - first_slot, b"fifth").unwrap();
     let mut contents = read_slots(&directory);
     assert_eq!(recover_state(&contents).as_deref(), Some(&b"fifth"[..]));
-    contents[first_slot][PAGE_BYTES] ^= 1;
+    contents[first_slot][PAIR_BYTES] ^= 1;
+    assert_eq!(recover_state(&contents).as_deref(), Some(&b"fifth"[..]));
+    contents[first_slot][PAIR_BYTES + PAGE_BYTES] ^= 1;
     assert_eq!(recover_state(&contents), None);
     store.write_state(b"sixth").unwrap();
     assert_eq!(recover_state(&read_slots(&directory)).as_deref(), Some(&b"sixth"[..]));
@@ -330,8 +427,8 @@ fn a_filler_of_a_torn_snapshot_does_not_confirm_an_older_state() {
     let directory = create_written_directory();
     let mut contents = read_slots(&directory);
     Store::open(directory.path()).unwrap().0.write_state(b"fourth").unwrap();
-    // Only the filler over the entry of "third" has reached the disk, and the other slot's entry is a bad block.
-    let third_page = 2 * PAGE_BYTES..3 * PAGE_BYTES;
+    // Only the filler over the entry of "third" has reached the disk, and the other slot's entry has two bad blocks.
+    let third_page = 2 * PAIR_BYTES..3 * PAIR_BYTES;
     contents[1][third_page.clone()].copy_from_slice(&read_slots(&directory)[1][third_page.clone()]);
     assert_eq!(recover_state(&contents).as_deref(), Some(&b"third"[..]));
     contents[0][third_page].fill(0);
@@ -341,7 +438,7 @@ fn a_filler_of_a_torn_snapshot_does_not_confirm_an_older_state() {
 #[test]
 fn a_torn_write_to_a_damaged_directory_revives_no_older_state() {
     let directory = create_written_directory();
-    let (mut contents, third_page) = (read_slots(&directory), 2 * PAGE_BYTES..3 * PAGE_BYTES);
+    let (mut contents, third_page) = (read_slots(&directory), 2 * PAIR_BYTES..3 * PAIR_BYTES);
     for (name, content) in SLOT_NAMES.iter().zip(&mut contents) {
         content[third_page.clone()].fill(0);
         fs::write(directory.path().join(name), content).unwrap();
