@@ -142,7 +142,14 @@ impl Timeline {
                     self.keeps_past,
                 );
             }
-            HistoryEvent::Answer(answer) => self.add_answer(&answer),
+            HistoryEvent::Answer(answer) if !answer.is_late => self.add_answer(&answer),
+            HistoryEvent::Answer(answer) if self.allocation_stage == Some(answer.stage_index) => {
+                let allocation = StageAnswer {
+                    reason: None,
+                    value: answer.value.and_then(|elements| elements.first().copied()),
+                };
+                self.add_binding_allocation(answer.node, answer.round, answer.time_s, allocation);
+            }
             _ => {}
         }
         if !self.keeps_past && self.rounds.len() > LIVE_VALUE_COUNT {
@@ -158,7 +165,7 @@ impl Timeline {
         self.cycles.values_mut().for_each(|binding| binding.add_outage(node, interval_s));
     }
 
-    /// Adds an allocation of the binding `round` that `node` offers at `time_s`. A history omits one that follows a later round.
+    /// Adds an allocation of the binding `round` that `node` offers at `time_s`.
     pub fn add_binding_allocation(&mut self, node: NodeId, round: Round, time_s: f64, answer: StageAnswer) {
         let bindings = self.cycles.values_mut().filter(|binding| binding.round == round);
         bindings.for_each(|binding| binding.add_allocation(node, time_s, answer));
@@ -214,7 +221,7 @@ impl Timeline {
         {
             binding.add_allocation(node, time_s, allocation);
         }
-        // A history omits the rest of a binding round once an extra round has replaced it, so that one's end counts.
+        // Once an extra round has replaced a binding round as the current one, the extra round's end counts.
         if has_ended {
             binding.add_end(
                 node,

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use nexmoor_core::Round;
 use nexmoor_core::manifest::WeakNodePolicy;
+use nexmoor_core::{NodeId, Round};
 
 use super::finality::find_difference;
 use super::index::{HistoryIndex, RoundIndex, has_expired_input, list_admissible, list_matching_times};
@@ -38,6 +38,8 @@ struct Checker<'a> {
     solutions: BTreeMap<(Round, bool), Vec<SolvedResult<'a>>>,
     /// For each device and stage, the values that settled in the latest round, and in those that it has just replaced.
     settled_values: Vec<[Vec<SettledValue>; STAGE_NAMES.len()]>,
+    /// By device, round and stage: the settled binding values, which a later round does not replace.
+    binding_values: BTreeMap<(NodeId, Round, usize), f64>,
 }
 
 #[derive(Clone)]
@@ -63,6 +65,7 @@ pub(super) fn check_answers(
         input_checker: InputChecker::new(model, history, options),
         findings: Findings::default(),
         solutions: BTreeMap::new(),
+        binding_values: BTreeMap::new(),
         settled_values: vec![Default::default(); model.graph.get_node_count()],
     };
     for answer in &history.settled_answers {
@@ -131,8 +134,14 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Records a settled value, and returns the round of the stage's previous one.
+    /// Records a settled value, and returns the round that it must not precede.
     fn insert_value(&mut self, answer: &AnswerEvent, value: f64) -> Round {
+        if answer.binding_cycle.is_some() {
+            self.binding_values.insert((answer.node, answer.round, answer.stage_index), value);
+            if answer.is_superseded {
+                return answer.round;
+            }
+        }
         let values = &mut self.settled_values[answer.node.to_index()][answer.stage_index];
         let previous_round = values.last().map_or(answer.round, |settled| settled.round);
         values.retain_mut(|settled| {
@@ -149,11 +158,15 @@ impl<'a> Checker<'a> {
     fn check_order(&mut self, answer: &AnswerEvent, value: f64, solution: &Solution) {
         let node_index = answer.node.to_index();
         let has_upstream = answer.stage_index.checked_sub(1).is_none_or(|upstream| {
-            self.settled_values[node_index][upstream].iter().any(|settled| {
-                let error = solution.get_relative_error(upstream, node_index, settled.value);
-                settled.round == answer.round
-                    && settled.end_s >= answer.time_s
-                    && error.is_some_and(|error| error <= TOLERANCE)
+            let binding_value =
+                self.binding_values.get(&(answer.node, answer.round, upstream)).filter(|_| answer.is_late);
+            let current_values = (self.settled_values[node_index][upstream].iter())
+                .filter(|settled| settled.round == answer.round && settled.end_s >= answer.time_s)
+                .map(|settled| &settled.value);
+            current_values.chain(binding_value).any(|value| {
+                solution
+                    .get_relative_error(upstream, node_index, *value)
+                    .is_some_and(|error| error <= TOLERANCE)
             })
         });
         let previous_round = self.insert_value(answer, value);

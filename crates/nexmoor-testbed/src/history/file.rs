@@ -46,6 +46,29 @@ struct RecordLine {
     input: Option<Fields>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct AnswerFields {
+    node: DeviceName,
+    round: Round,
+    time_s: f64,
+    stage: String,
+    label: Label,
+    reason: Option<Reason>,
+    value: Option<Reals>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error_bound: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    method: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    result_hash: Option<u32>,
+    contributor_count: u32,
+    binding_cycle: Option<usize>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_late: bool,
+    #[serde(flatten)]
+    parameters: Map<String, Value>,
+}
+
 /// One line, without the device lists of an answer.
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -64,25 +87,8 @@ enum Line {
     },
     Seal(RecordLine),
     ReplicaRead(RecordLine),
-    Answer {
-        node: DeviceName,
-        round: Round,
-        time_s: f64,
-        stage: String,
-        label: Label,
-        reason: Option<Reason>,
-        value: Option<Reals>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        error_bound: Option<f64>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        method: Option<String>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        result_hash: Option<u32>,
-        contributor_count: u32,
-        binding_cycle: Option<usize>,
-        #[serde(flatten)]
-        parameters: Map<String, Value>,
-    },
+    Answer(AnswerFields),
+    SupersededAnswer(AnswerFields),
     Traffic {
         node: DeviceName,
         cycle: usize,
@@ -195,29 +201,33 @@ impl HistoryFormat {
             HistoryEvent::Seal(record) => Line::Seal(self.format_record(record)),
             HistoryEvent::ReplicaRead(record) => Line::ReplicaRead(self.format_record(record)),
             HistoryEvent::Run(RunEvent { medium, cpu_profile }) => Line::Run { medium, cpu_profile },
-            HistoryEvent::Answer(answer) => Line::Answer {
-                node: names.get_name(answer.node),
-                round: answer.round,
-                time_s: answer.time_s,
-                stage: self.stage_names[answer.stage_index].clone(),
-                label: if answer.is_settled() { Label::Settled } else { Label::Partial },
-                reason: answer.reason,
-                value: answer.value.map(|values| match values[..] {
-                    [value] => Reals::Scalar(value),
-                    _ => Reals::Vector(values.into_iter().map(Some).collect()),
-                }),
-                error_bound: answer.error_bound,
-                method: answer.method,
-                result_hash: answer.result_hash,
-                contributor_count: answer.contributor_count,
-                binding_cycle: answer.binding_cycle,
-                parameters: self
-                    .parameter_names
-                    .iter()
-                    .cloned()
-                    .zip(answer.parameters.iter().map(|value| json!(value)))
-                    .collect(),
-            },
+            HistoryEvent::Answer(answer) => {
+                let build_line = if answer.is_superseded { Line::SupersededAnswer } else { Line::Answer };
+                build_line(AnswerFields {
+                    node: names.get_name(answer.node),
+                    round: answer.round,
+                    time_s: answer.time_s,
+                    stage: self.stage_names[answer.stage_index].clone(),
+                    label: if answer.is_settled() { Label::Settled } else { Label::Partial },
+                    reason: answer.reason,
+                    value: answer.value.map(|values| match values[..] {
+                        [value] => Reals::Scalar(value),
+                        _ => Reals::Vector(values.into_iter().map(Some).collect()),
+                    }),
+                    error_bound: answer.error_bound,
+                    method: answer.method,
+                    result_hash: answer.result_hash,
+                    contributor_count: answer.contributor_count,
+                    binding_cycle: answer.binding_cycle,
+                    is_late: answer.is_late,
+                    parameters: self
+                        .parameter_names
+                        .iter()
+                        .cloned()
+                        .zip(answer.parameters.iter().map(|value| json!(value)))
+                        .collect(),
+                })
+            }
             HistoryEvent::Traffic(TrafficEvent { node, cycle, sent_bytes }) => {
                 Line::Traffic { node: names.get_name(node), cycle, sent_bytes }
             }
@@ -234,6 +244,7 @@ impl HistoryFormat {
             self.lists.parse_list(names, list.ok_or_else(|| format!("missing field `{key}`"))?)
         };
         let line: serde_json::Result<_> = Line::deserialize(MapDeserializer::new(fields.into_iter()));
+        let is_superseded = matches!(line, Ok(Line::SupersededAnswer(_)));
         Ok(match line.map_err(|error| error.to_string())? {
             Line::Input { node, submit_s, ack_s, input } => HistoryEvent::Input(InputEvent {
                 node: names.find_node(&node)?,
@@ -253,49 +264,60 @@ impl HistoryFormat {
             Line::Seal(record) => HistoryEvent::Seal(self.parse_record(record)?),
             Line::ReplicaRead(record) => HistoryEvent::ReplicaRead(self.parse_record(record)?),
             Line::Run { medium, cpu_profile } => HistoryEvent::Run(RunEvent { medium, cpu_profile }),
-            Line::Answer {
-                node,
-                round,
-                time_s,
-                stage,
-                label,
-                reason,
-                value,
-                error_bound,
-                method,
-                result_hash,
-                contributor_count,
-                binding_cycle,
-                parameters,
-            } => HistoryEvent::Answer(AnswerEvent {
-                node: names.find_node(&node)?,
-                round,
-                time_s,
-                stage_index: self
-                    .stage_names
-                    .iter()
-                    .position(|name| *name == stage)
-                    .ok_or_else(|| format!("unknown stage {stage}"))?,
-                reason: match label {
-                    Label::Settled => None,
-                    Label::Partial => Some(reason.ok_or("a partial answer has no reason")?),
-                },
-                value: value.map(|reals| match reals {
-                    Reals::Scalar(value) => vec![value],
-                    Reals::Vector(values) => {
-                        values.into_iter().map(|value| value.unwrap_or(f64::NAN)).collect()
-                    }
-                }),
-                error_bound,
-                method,
-                result_hash,
-                contributor_count,
-                excluded: parse_list("excluded", excluded)?,
-                absent: parse_list("absent", absent)?,
-                suspended: suspended.map_or(Ok(Arc::default()), |list| self.lists.parse_list(names, list))?,
-                binding_cycle,
-                parameters: self.parameter_names.iter().map(|name| parameters.get(name)?.as_f64()).collect(),
-            }),
+            Line::Answer(fields) | Line::SupersededAnswer(fields) => {
+                let AnswerFields {
+                    node,
+                    round,
+                    time_s,
+                    stage,
+                    label,
+                    reason,
+                    value,
+                    error_bound,
+                    method,
+                    result_hash,
+                    contributor_count,
+                    binding_cycle,
+                    is_late,
+                    parameters,
+                } = fields;
+                HistoryEvent::Answer(AnswerEvent {
+                    node: names.find_node(&node)?,
+                    round,
+                    time_s,
+                    stage_index: self
+                        .stage_names
+                        .iter()
+                        .position(|name| *name == stage)
+                        .ok_or_else(|| format!("unknown stage {stage}"))?,
+                    reason: match label {
+                        Label::Settled => None,
+                        Label::Partial => Some(reason.ok_or("a partial answer has no reason")?),
+                    },
+                    value: value.map(|reals| match reals {
+                        Reals::Scalar(value) => vec![value],
+                        Reals::Vector(values) => {
+                            values.into_iter().map(|value| value.unwrap_or(f64::NAN)).collect()
+                        }
+                    }),
+                    error_bound,
+                    method,
+                    result_hash,
+                    contributor_count,
+                    excluded: parse_list("excluded", excluded)?,
+                    absent: parse_list("absent", absent)?,
+                    suspended: suspended
+                        .map_or(Ok(Arc::default()), |list| self.lists.parse_list(names, list))?,
+                    binding_cycle,
+                    is_late,
+                    is_superseded,
+                    parameters: self
+                        .parameter_names
+                        .iter()
+                        .map(|name| parameters.get(name)?.as_f64())
+                        .collect(),
+                })
+            }
             Line::Traffic { node, cycle, sent_bytes } => {
                 HistoryEvent::Traffic(TrafficEvent { node: names.find_node(&node)?, cycle, sent_bytes })
             }

@@ -126,6 +126,10 @@ pub struct AnswerEvent {
     pub suspended: Arc<[NodeId]>,
     /// The scenario's cycle, from 0, if this round is that cycle's binding round.
     pub binding_cycle: Option<usize>,
+    /// Whether it is a binding answer that arrived after an answer of a later round, which stays the current one.
+    pub is_late: bool,
+    /// Whether it is late, and a later round may have settled this stage or an upstream one before.
+    pub is_superseded: bool,
     /// The value of each workflow parameter in this round.
     pub parameters: Vec<Option<f64>>,
 }
@@ -150,6 +154,8 @@ impl AnswerEvent {
             binding_cycle: answer
                 .binding_cycle
                 .and_then(|cycle| cycle.checked_sub(first_cycle)?.try_into().ok()),
+            is_late: false,
+            is_superseded: false,
             parameters: answer.parameters,
         }
     }

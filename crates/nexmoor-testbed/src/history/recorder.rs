@@ -1,7 +1,7 @@
 //! Turns the events of one agent into the lines of a history.
 //!
 //! A settled binding answer gets a line even if a newer input or a later round hides it in the current answers. One
-//! that arrives after a later round gets none, since a history's rounds never decrease.
+//! that may follow a later round's line of its stage is marked as superseded, since the other lines' rounds never decrease.
 
 use nexmoor_core::{Answer, Event, NodeId, Round};
 
@@ -12,8 +12,18 @@ use super::{AnswerEvent, HistoryEvent, SealEvent};
 pub struct EventRecorder {
     /// The round of the latest current answer.
     current_round: Round,
-    /// For each stage whose latest line is settled: its round.
-    settled_rounds: Vec<Option<Round>>,
+    stages: Vec<StageLines>,
+}
+
+/// The rounds of one stage's lines.
+#[derive(Clone, Copy, Default)]
+struct StageLines {
+    /// That of the latest line which is not superseded, if it is settled.
+    settled_round: Option<Round>,
+    /// The highest of a settled line.
+    max_settled_round: Round,
+    /// That of the latest settled binding line, and whether it is superseded.
+    binding: Option<(Round, bool)>,
 }
 
 impl EventRecorder {
@@ -40,15 +50,36 @@ impl EventRecorder {
             {
                 return Ok(None);
             }
-            Event::BindingAnswer(answer) if answer.round >= self.current_round => answer,
+            Event::BindingAnswer(answer) => answer,
             event => return Err(Box::new(event)),
         };
-        let (stage_index, settled_round) =
-            (answer.stage_index, answer.reason.is_none().then_some(answer.round));
-        self.settled_rounds.resize(self.settled_rounds.len().max(stage_index + 1), None);
-        let previous = std::mem::replace(&mut self.settled_rounds[stage_index], settled_round);
-        Ok((settled_round.is_none() || previous != settled_round)
-            .then(|| HistoryEvent::Answer(AnswerEvent::new(node, time_s, first_cycle, answer))))
+        Ok(self.record_answer(AnswerEvent::new(node, time_s, first_cycle, answer)).map(HistoryEvent::Answer))
+    }
+
+    /// Returns `None` if `answer` repeats a line.
+    fn record_answer(&mut self, mut answer: AnswerEvent) -> Option<AnswerEvent> {
+        let (stage_index, round) = (answer.stage_index, answer.round);
+        self.stages.resize(self.stages.len().max(stage_index + 1), StageLines::default());
+        // An ordinary line of the upstream stage also shows that no earlier boot has settled a later round.
+        let has_upstream_line = self.stages[..stage_index]
+            .last()
+            .is_some_and(|upstream| upstream.binding == Some((round, false)));
+        let (stage, settled_round) = (&mut self.stages[stage_index], answer.is_settled().then_some(round));
+        if round < self.current_round {
+            if stage.binding.is_some_and(|(recorded_round, _)| recorded_round == round) {
+                return None;
+            }
+            answer.is_late = true;
+            answer.is_superseded = !has_upstream_line || stage.max_settled_round > round;
+        }
+        if answer.is_settled() {
+            stage.max_settled_round = stage.max_settled_round.max(round);
+            stage.binding = answer.binding_cycle.map(|_| (round, answer.is_superseded)).or(stage.binding);
+        }
+        let is_repeated = !answer.is_superseded
+            && std::mem::replace(&mut stage.settled_round, settled_round) == Some(round)
+            && answer.is_settled();
+        (!is_repeated).then_some(answer)
     }
 }
 
@@ -73,13 +104,31 @@ mod tests {
     }
 
     #[test]
-    fn a_binding_answer_is_recorded_once_unless_a_later_round_precedes_it() {
+    fn a_binding_answer_is_recorded_once_also_after_a_later_round() {
         let (binding, later) =
             (create_answer(4, Some(100), None), Event::Answer(create_answer(5, None, None)));
         let event = Event::BindingAnswer(binding.clone());
         assert_eq!(list_lines([event.clone(), Event::Answer(binding)]), [(4, true)]);
         assert_eq!(list_lines([event.clone(), later.clone()]), [(4, true), (5, true)]);
-        assert_eq!(list_lines([later, event]), [(5, true)]);
+        assert_eq!(list_lines([later, event.clone(), event]), [(5, true), (4, true)]);
+    }
+
+    #[test]
+    fn a_binding_answer_is_superseded_if_a_later_round_may_have_settled_its_stage() {
+        let is_last_superseded = |earlier_lines: &[(usize, u64)]| {
+            let (mut recorder, mut line) = (EventRecorder::default(), None);
+            for &(stage_index, round) in earlier_lines.iter().chain(&[(1, 4)]) {
+                let answer =
+                    Answer { stage_index, ..create_answer(round, (round == 4).then_some(100), None) };
+                let event = if round == 4 { Event::BindingAnswer(answer) } else { Event::Answer(answer) };
+                line = recorder.record_event(NodeId(0), 0.0, 100, event).unwrap();
+            }
+            let Some(HistoryEvent::Answer(answer)) = line else { panic!("no line after {earlier_lines:?}") };
+            answer.is_superseded
+        };
+        assert!(!is_last_superseded(&[(0, 4), (0, 5)]));
+        assert!(is_last_superseded(&[(0, 4), (0, 5), (1, 5)]));
+        assert!(is_last_superseded(&[(0, 5), (0, 4)]));
     }
 
     #[test]

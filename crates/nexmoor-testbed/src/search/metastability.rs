@@ -13,7 +13,7 @@ use nexmoor_plan::PlanError;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Disturbance, Failure, FailureKind, check_safety, list_late_bindings};
+use super::{Disturbance, Failure, FailureKind, check_safety};
 use crate::cpu::CpuProfile;
 use crate::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use crate::history::HistoryEvent;
@@ -50,14 +50,14 @@ impl CycleCost {
     pub fn measure_cycle(simulation: &mut Simulation, scenario: &Scenario, cycle: usize) -> Self {
         let start_s = cycle as f64 * scenario.get_cycle_duration_s();
         simulation.run_until(start_s + scenario.get_cycle_duration_s());
-        let (mesh, late_bindings) = (simulation.get_mesh(), list_late_bindings(simulation));
+        let mesh = simulation.get_mesh();
         let answers = simulation.get_history().iter().filter_map(|event| match event {
             HistoryEvent::Answer(answer) => Some(answer),
             _ => None,
         });
         let (last_stage_index, mut times_s) =
             (mesh.get_manifest().workflow.stages.len() - 1, BTreeMap::new());
-        for answer in answers.chain(&late_bindings).filter(|answer| {
+        for answer in answers.filter(|answer| {
             answer.is_settled()
                 && answer.stage_index == last_stage_index
                 && answer.binding_cycle == Some(cycle as _)

@@ -12,7 +12,6 @@ mod schedule;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use nexmoor_core::Event;
 use nexmoor_plan::PlanError;
 use serde::Serialize;
 
@@ -22,7 +21,6 @@ pub use self::disturbance::Disturbance;
 pub use self::metastability::{CycleCost, MetastabilityCase};
 use self::recovery::Recovery;
 use crate::check::{CheckOptions, Rule, check_history};
-use crate::history::{AnswerEvent, HistoryEvent};
 use crate::scenario::Scenario;
 use crate::simulator::{Simulation, SimulationOptions};
 
@@ -75,33 +73,16 @@ impl From<PlanError> for Failure {
     }
 }
 
-/// Returns the settled binding answers that arrived after a later round, which a history omits.
-fn list_late_bindings(simulation: &Simulation) -> Vec<AnswerEvent> {
-    let build_answer = |(time_s, node, event): &(f64, _, Event)| {
-        let Event::BindingAnswer(answer) = event else { return None };
-        Some(AnswerEvent::new(*node, *time_s, simulation.get_first_cycle(), answer.clone()))
-    };
-    simulation.get_other_events().iter().filter_map(build_answer).collect()
-}
-
 /// Returns the first violation that the monitors or the history checker find in a run of `scenario`.
 fn check_safety(scenario: &Scenario, simulation: &Simulation) -> Result<(), Failure> {
     if let Some(violation) = simulation.get_violations().first() {
         return Err(Failure::new(FailureKind::Monitor, violation));
     }
-    let options = CheckOptions::for_safety_only();
-    let check_events = |events: &[HistoryEvent], ignored_rules: &[Rule]| {
-        let report = check_history(scenario, events, &options)
-            .map_err(|error| Failure::new(FailureKind::Error, error))?;
-        let violation = report.violations.iter().find(|violation| !ignored_rules.contains(&violation.rule));
-        violation.map_or(Ok(()), |violation| {
-            Err(Failure::new(FailureKind::History(violation.rule), &violation.message))
-        })
-    };
-    check_events(simulation.get_history(), &[])?;
-    let late_bindings = list_late_bindings(simulation).into_iter().map(HistoryEvent::Answer);
-    let events = Vec::from_iter(simulation.get_history().iter().cloned().chain(late_bindings));
-    check_events(&events, &[Rule::RoundOrder, Rule::UpstreamOrder])
+    let report = check_history(scenario, simulation.get_history(), &CheckOptions::for_safety_only())
+        .map_err(|error| Failure::new(FailureKind::Error, error))?;
+    report.violations.first().map_or(Ok(()), |violation| {
+        Err(Failure::new(FailureKind::History(violation.rule), &violation.message))
+    })
 }
 
 impl Case {

@@ -8,8 +8,8 @@ use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Mesh, NodeId, Reason, Round};
 
+use super::Case;
 use super::assumptions::{collect_nodes, has_council_quorum, has_signers, may_lose_table};
-use super::{Case, list_late_bindings};
 use crate::check::STAGE_NAMES;
 use crate::fault::FaultKind;
 use crate::history::{AnswerEvent, HistoryEvent, InputEvent};
@@ -201,14 +201,13 @@ impl<'a> Recovery<'a> {
                 .iter()
                 .find(|node| records.get(&answer.round).is_none_or(|current| !current.contains(node)))
         };
-        let mut answers = vec![Vec::new(); self.mesh.get_node_count()];
+        let mut answers = vec![Vec::<&AnswerEvent>::new(); self.mesh.get_node_count()];
         for event in self.simulation.get_history() {
             if let HistoryEvent::Answer(answer) = event {
                 answers[answer.node.to_index()].push(answer);
             }
         }
-        let (end_s, late_bindings) =
-            (self.start_s + self.case.get_settle_limit_s(), list_late_bindings(self.simulation));
+        let end_s = self.start_s + self.case.get_settle_limit_s();
         let longest_s = members.iter().try_fold(0.0, |longest_s: f64, node| {
             let may_be_weak = self.may_be_weak(*node, &robust_flags);
             let is_ended = |answer: &AnswerEvent| match answer.reason {
@@ -220,10 +219,10 @@ impl<'a> Recovery<'a> {
                 }
             };
             let is_final = |answer: &&&AnswerEvent| is_ended(answer) && find_uncounted(answer).is_none();
-            let answers = &answers[node.to_index()];
+            let (late_bindings, answers): (Vec<&AnswerEvent>, Vec<_>) =
+                answers[node.to_index()].iter().copied().partition(|answer| answer.is_late);
             let cycle = (self.start_s / self.case.scenario.get_cycle_duration_s()) as usize;
-            let mut bindings =
-                answers.iter().copied().chain(late_bindings.iter().filter(|answer| answer.node == *node));
+            let mut bindings = answers.iter().chain(&late_bindings);
             if self.is_last_cycle()
                 && bindings.all(|answer| answer.binding_cycle != Some(cycle) || !is_ended(answer))
             {

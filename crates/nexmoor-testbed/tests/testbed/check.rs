@@ -74,6 +74,8 @@ impl Run {
                     absent: absent.iter().copied().map(NodeId).collect(),
                     suspended: Default::default(),
                     binding_cycle: Some(cycle),
+                    is_late: false,
+                    is_superseded: false,
                     parameters: vec![Some(quota_m3)],
                 }));
             }
@@ -160,7 +162,7 @@ fn each_alteration_violates_its_rule() {
         }
     }
     type Alteration = fn(&mut Run);
-    let cases: [(Rule, Alteration); 29] = [
+    let cases: [(Rule, Alteration); 31] = [
         (Rule::WrongValue, |run| run.answers[2].value.as_mut().unwrap()[0] *= 1.0 + 2e-6),
         (Rule::WrongValue, |run| run.answers[2].value = Some(vec![f64::NAN])),
         (Rule::WrongValue, |run| run.answers[2].value = None),
@@ -203,6 +205,15 @@ fn each_alteration_violates_its_rule() {
         (Rule::MissingRecord, |run| drop(run.seals.pop())),
         (Rule::UpstreamOrder, |run| run.answers[1].reason = Some(Reason::InProgress)),
         (Rule::RoundOrder, |run| run.answers.push(AnswerEvent { time_s: 400.0, ..run.answers[0].clone() })),
+        (Rule::WrongValue, |run| {
+            let answer = &mut run.answers[2];
+            (answer.time_s, answer.is_late, answer.is_superseded, answer.value) =
+                (400.0, true, true, Some(vec![-1e3]));
+        }),
+        (Rule::UpstreamOrder, |run| {
+            let answer = &mut run.answers[1];
+            (answer.time_s, answer.is_late, answer.is_superseded) = (400.0, true, true);
+        }),
         (Rule::WeakNode, |run| {
             run.scenario.deployment.workflow.policy.weak_nodes = WeakNodePolicy::AlwaysPartial
         }),
