@@ -137,7 +137,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [replanned_mesh_withholds_acknowledgment](fleet/replanned_mesh_withholds_acknowledgment.md): A mesh from a second plan gave no local acknowledgment
 - [replicas_change_drops_input](fleet/replicas_change_drops_input.md): A change from `input_replicas = 0` dropped an acknowledged input
 - [restart_after_switch_loses_binding](fleet/restart_after_switch_loses_binding.md): A restart after a switch lost the binding answer (open for a device that never had it) (**open**)
-- [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state (**open**)
+- [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state
 - [restored_plan_keeps_operator_key](fleet/restored_plan_keeps_operator_key.md): A second rotation from a backup left the stolen operator key valid
 - [restored_plan_revives_key](fleet/restored_plan_revives_key.md): A plan from a backup made a revoked key valid again
 - [resume_keeps_suspension](fleet/resume_keeps_suspension.md): With an `absence_timeout`, `resume` left a silent device suspended

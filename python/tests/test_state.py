@@ -178,6 +178,31 @@ def test_crashes_skipped_cycles_and_suspensions_change_no_head_and_no_balance(tm
     assert skipped_count > 0 and len(head_errors) > 2 * (last_cycle - first_cycle)
 
 
+def test_a_blackout_during_a_manifest_update_keeps_the_heads_and_the_balances():
+    with start_mesh() as mesh:
+        values = {"moisture": 0.3, "priority": 1, "min_m3": MINIMUM_M3, "max_m3": DEMAND_M3}
+        for agent in mesh.agents.values():
+            agent.submit_input(values, timeout_s=60)
+        mesh.set_parameter("quota_m3", 1000)
+        mesh.agents[0].wait_for_binding_answer("allocation")
+        plan_directory = mesh.operator_key_path.parent
+        run_command("plan", plan_directory.parent / "input", "--out", plan_directory)
+        mesh.agents[0].update_manifest(plan_directory / "manifest.bin")
+        for node in GRAPH:
+            mesh.kill_agent(node)
+        mesh.start_agent(0)
+        assert mesh.agents[0].get_status().manifest_version == 1
+        for node in set(GRAPH) - {0}:
+            mesh.start_agent(node)
+        deadline_s = time.monotonic() + 300
+        while any(agent.get_status().manifest_version == 1 for agent in mesh.agents.values()):
+            assert time.monotonic() < deadline_s
+            time.sleep(0.2)
+        cycle = mesh.agents[0].get_schedule().get_cycle(time.time()) + 1
+        for stage in "allocation", "groundwater", "balance":
+            assert mesh.agents[0].wait_for_binding_answer(stage, min_cycle=cycle).is_settled
+
+
 def test_a_stuck_sensor_is_reported_and_its_farm_mean_replaces_it():
     graph = networkx.complete_graph(5)
     networkx.set_node_attributes(graph, {0: "Mill", 1: "Mill", 2: "Mill", 3: "Ford", 4: "Ford"}, "farm")

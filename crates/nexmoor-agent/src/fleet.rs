@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use nexmoor_core::agent::StartError;
+use nexmoor_core::agent::{StartError, find_stored_version, should_resume_update};
 use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
 use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
 use nexmoor_core::manifest::{DecidedCouncil, DescentError, EpochRequired, SignedManifest};
@@ -38,7 +38,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A manifest that this release can run.
 pub(crate) struct RunnableManifest {
     signed: Arc<SignedManifest>,
-    mesh: Arc<Mesh>,
+    pub mesh: Arc<Mesh>,
     stages: Arc<[Arc<dyn Algorithm>]>,
 }
 
@@ -322,6 +322,33 @@ impl Fleet {
         }
         let manifest = RunnableManifest::build(Arc::new(newest), &self.registry);
         Ok((manifest.map_err(|error| FileError::new(&path, error))?, damage))
+    }
+
+    /// Returns the manifest under which `stored_state` was written, if the agent must run that until it switches to `newest`.
+    pub fn find_resumed_manifest(
+        &self,
+        installed: &DeviceDirectory,
+        stored_state: &[u8],
+        newest: &RunnableManifest,
+        unix_time: Duration,
+    ) -> Option<RunnableManifest> {
+        let (key, next) = (self.identity.recovery_key, newest.mesh.get_manifest());
+        let version = find_stored_version(stored_state)
+            .filter(|version| *version < next.version && next.workflow.has_state())?;
+        let signed = [installed, &self.directory]
+            .into_iter()
+            .filter_map(|directory| directory.read_signed_manifest(&key).ok())
+            .find(|signed| signed.get_header().version == version)
+            .or_else(|| read_archived_manifest(self.directory.get_path().into(), key, version))?;
+        let previous = RunnableManifest::build(Arc::new(signed), &self.registry).ok()?;
+        should_resume_update(stored_state, &previous.mesh, next, unix_time).then_some(previous)
+    }
+
+    /// Schedules the switch of a starting `agent` to `newest`, which is on the disk.
+    pub fn resume_update(&mut self, agent: &mut Agent, newest: RunnableManifest) -> Result<(), FileError> {
+        let result = agent.resume_update(Instant(0), newest.signed.clone());
+        self.stored = Some(newest);
+        result.map_err(|error| FileError::new(&self.directory.get_manifest_path(), error))
     }
 
     /// Refuses a manifest that was copied into `installed`, if it would misread the latest log on the disk of `agent`. It

@@ -129,7 +129,19 @@ impl AgentServer {
         let device = DeviceName(identity.name.clone());
         let mut fleet = Fleet::new(&options, identity.clone(), registry);
         let (newest, manifest_damage) = fleet.read_newest_manifest(&options.device_directory)?;
-        let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(newest)? };
+        let previous = recovery.state.as_deref().and_then(|state| {
+            fleet.find_resumed_manifest(&options.device_directory, state, &newest, hooks.get_unix_time())
+        });
+        // The host may have lost its former address.
+        let can_bind = |mesh: &Mesh| {
+            let node = mesh.find_node(identity.keys.to_signing_key().verifying_key().as_bytes());
+            node.is_some_and(|node| bind_links(options.udp_address.clone(), &hooks, mesh, node).is_ok())
+        };
+        let (running, next) = match previous.filter(|previous| can_bind(&previous.mesh)) {
+            Some(previous) => (previous, Some(newest)),
+            None => (newest, None),
+        };
+        let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(running)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
         let links = bind_links(options.udp_address.clone(), &hooks, &mesh, node)?;
         if options.udp_address.is_none() && hooks.get_address(&mesh, node) == NoHooks.get_address(&mesh, node)
@@ -147,7 +159,10 @@ impl AgentServer {
             udp_address: links.get_local_address(),
         };
         let mut agent = Agent::new(config, Instant(0), hooks.get_unix_time())?;
-        fleet.check_copied_manifest(&agent, &options.device_directory, hooks.get_unix_time())?;
+        match next {
+            Some(next) => fleet.resume_update(&mut agent, next)?,
+            None => fleet.check_copied_manifest(&agent, &options.device_directory, hooks.get_unix_time())?,
+        }
         hooks.configure_agent(&mut agent, &mesh, node);
         let hook_routes = hooks.build_routes();
         let initial_state = agent.poll_write().expect("every start stores its boot id");

@@ -4,22 +4,43 @@ Found by a model that read the code, and confirmed in the simulator: three adjac
 
 ## Cause
 
-A log migration keeps the state only if every table includes the last binding round. So the old log stops binding before the switch, and waits for its tables.
+A log migration keeps the state only if every table includes the last binding round, and only the old log can save that round. Two rules ended the old log too early:
 
-But a device that restarts runs its stored manifest at once, and any device followed two neighbors that had switched. Three restarts thus switched the whole mesh, long before the old log had stopped binding.
+1. A device that restarted ran its stored manifest at once, and its neighbors followed it.
+2. Every device switched by its timer, whether or not the log had been able to save. A partition that outlasted the timer lost the state without any restart.
+
+## First fix, which was too narrow
+
+A device switched early only once all its responsive neighbors had. That covered a few restarts, and no blackout.
 
 ## Fix
 
-If the running workflow has state, a device switches early only once all its responsive neighbors have. The restarted devices are absent until the planned switch.
+| rule | the history that needs it |
+| --- | --- |
+| A device whose stored state belongs to the old manifest starts under that one, and resumes the update. It binds no cycle meanwhile, since it cannot know when the others switch. | a blackout |
+| A device whose latest decision is unsaved does not switch by its timer. After the timer it follows one neighbor, since it may have missed the decision that saved the state. | a partition, or power that returns over minutes |
+| Nor does a device that lacks the decision of its latest outcome, as outside the committees, or has lost contact with the log since it stored the manifest. If the log had stopped before, the timer counts, since that manifest may be the repair. | every outage: I had wrongly assumed that all devices hold the decisions |
+| None of them applies if the next manifest continues no state, as an epoch or a plan that raises every `state_version`. | a log that can never go on |
 
-The cost falls on a group of devices that was off during the switch: it waits for the update's delay after its return.
+Resuming is safe, since a device reports to the new log only after a durable write under the new manifest. A stored state of the old one therefore proves that it has promised nothing.
+The wait has no bound, and needs none: the operator's way to end it is the same plan that a lost state needs.
+
+| rejected option | why |
+| --- | --- |
+| hold the binding rounds for the whole update | It skips cycles, and misses an update that begins just after a binding round. |
+| carry the unsaved round into the new log | Its results need the old regions, phases and committees, so one site would have to recompute the whole mesh. |
+| a longer bound on the wait | Any bound is shorter than some outage. |
 
 ## What is left
 
-If the old log cannot go on without the restarted devices, as after a blackout, the state is still lost. A fix would let a restarted device run the old manifest until the switch, or carry the unsaved round into the new log.
+Three coincidences can still end in `state_lost`, whose message names the remedy. No answer is wrong in them.
+While the old log is stopped and unsaved, a device may switch that was cut off before both the manifest and the binding round reached it, or is corrupt, or has lost the old manifest's file. Its neighbors follow it once their timers have expired.
 
-Holding the binding rounds for the whole update was rejected. It skips cycles, and misses an update that begins just after a binding round.
+## An epoch cannot keep the state
+
+Its survivors may hold every table, and the state is still unknown. The lost devices were a quorum, and may have decided one more binding round whose valves have opened. The survivors' tables look the same in both histories.
+Continuing would silently omit that water from the balances and heads. An operator who knows better sets the state from the ledger.
 
 ## Tests
 
-`crates/nexmoor-testbed/tests/simulation/fleet/state/aquifer.rs`: `three_devices_that_restart_during_a_manifest_update_do_not_lose_the_state`, and `known_issue_a_blackout_during_a_manifest_update_loses_the_state`.
+`crates/nexmoor-testbed/tests/simulation/fleet/state/aquifer.rs`, from `three_devices_that_restart_during_a_manifest_update_do_not_lose_the_state` on.

@@ -2,20 +2,41 @@
 //!
 //! The driver takes a complete manifest from [`Agent::poll_manifest`] or from a client, builds its stages, stores
 //! it, and calls [`Agent::accept_manifest`]. Once [`Agent::is_activation_due`] and [`Agent::is_quiescent`], it calls
-//! [`Agent::activate_manifest`].
+//! [`Agent::activate_manifest`]. After a restart before that, it asks [`should_resume_update`] which manifest to run.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
-use crate::distribution::{Readiness, UpdateError, UpdateStatus};
+use crate::distribution::{Readiness, StateHandover, UpdateError, UpdateStatus};
 use crate::link::LinkEvent;
 use crate::manifest::{DecidedCouncil, ManifestHeader, SignedManifest, StageSpec};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
+use crate::storage::StoredState;
 use crate::time::Duration;
 use crate::{Answer, Instant, Manifest, Mesh, NodeId};
+
+/// Returns the version of the manifest under which `stored_state` was written.
+pub fn find_stored_version(stored_state: &[u8]) -> Option<u32> {
+    StoredState::decode_index(stored_state).map(|index| index.version)
+}
+
+/// Returns whether an agent with `stored_state` must start under `previous`, and pass `next` to [`Agent::resume_update`].
+/// Otherwise it starts under `next`. Only the log of `previous` can save the state of its last binding round.
+pub fn should_resume_update(
+    stored_state: &[u8],
+    previous: &Mesh,
+    next: &Manifest,
+    unix_time: Duration,
+) -> bool {
+    let manifest = previous.get_manifest();
+    next.keeps_state_of(manifest)
+        && StoredState::decode_index(stored_state).is_some_and(|index| index.digest == previous.get_digest())
+        && next.check_history(manifest).is_ok()
+        && !next.misdates_cycle(manifest, manifest.workflow.policy.locate_cycle(unix_time).0)
+}
 
 impl Agent {
     /// Returns a manifest that has arrived from the neighbors, once.
@@ -47,10 +68,25 @@ impl Agent {
         now: Instant,
         manifest: Arc<SignedManifest>,
     ) -> Result<(), UpdateError> {
+        self.schedule_manifest(now, manifest, false)
+    }
+
+    /// Like [`Self::accept_manifest`], for the manifest that an earlier boot has stored. The device binds no further cycle
+    /// before it switches.
+    pub fn resume_update(&mut self, now: Instant, manifest: Arc<SignedManifest>) -> Result<(), UpdateError> {
+        self.schedule_manifest(now, manifest, true)
+    }
+
+    fn schedule_manifest(
+        &mut self,
+        now: Instant,
+        manifest: Arc<SignedManifest>,
+        is_resumed: bool,
+    ) -> Result<(), UpdateError> {
         self.run_protocol(now, |agent| {
             let header = *manifest.get_header();
             agent.check_manifest(&header)?;
-            if !agent.distribution.has_received_manifest(&header) {
+            if !is_resumed && !agent.distribution.has_received_manifest(&header) {
                 agent.protocol.runtime.store.modify_state().device.submitted_version = header.version;
             }
             agent.distribution.accept_manifest(now, manifest.clone())?;
@@ -61,6 +97,15 @@ impl Agent {
                 next.get_epoch_version() > running_version || agent.misreads_log(next, switch_time)
             });
             agent.distribution.set_council_abandoned(&header, is_abandoned);
+            let keeps_state =
+                next.as_ref().is_some_and(|next| next.keeps_state_of(agent.get_mesh().get_manifest()));
+            if keeps_state && !is_abandoned {
+                agent.distribution.set_state_handover(match is_resumed {
+                    true => StateHandover::Resumed,
+                    false if agent.is_log_running(now) => StateHandover::Running,
+                    false => StateHandover::Stopped,
+                });
+            }
             agent.protocol.runtime.environment.request_pass();
             agent.protocol.deliveries.is_retiring = next.is_some_and(|next| {
                 agent.get_mesh().get_manifest().map_nodes(&next)[agent.get_node().to_index()].is_none()
@@ -231,10 +276,25 @@ impl Agent {
 
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
-        let runtime = &self.protocol.runtime;
-        let is_saving = runtime.get_latest_proposal().find_unsaved_round(None).is_some()
-            && runtime.get_configuration().has_member(self.get_node());
+        let is_saving = self.distribution.get_state_handover().is_some_and(|handover| {
+            let (proposal, outcome) = (
+                self.protocol.runtime.get_latest_proposal(),
+                self.protocol.participant.outcomes.get_latest(),
+            );
+            let has_latest_decision = || {
+                outcome.is_some_and(|view| view.evaluator.header.round <= proposal.round)
+                    && self.is_log_running(now)
+            };
+            proposal.find_unsaved_round(None).is_some()
+                || (handover != StateHandover::Stopped && !has_latest_decision())
+        });
         self.distribution.is_activation_due(now, &self.slots.links, is_saving)
+    }
+
+    /// Returns whether this device gets the outcomes of the scheduled rounds.
+    fn is_log_running(&self, now: Instant) -> bool {
+        let status = self.get_status(now);
+        status.is_in_contact && !status.is_log_stalled
     }
 
     /// Returns whether no write, receipt or event is outstanding, so that an activation loses none.

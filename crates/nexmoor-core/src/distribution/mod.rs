@@ -99,6 +99,17 @@ enum Phase {
     },
 }
 
+/// How the running log stood when this device stored a manifest that continues its state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StateHandover {
+    /// It was deciding, so it may decide a binding round of which an outage keeps this device unaware.
+    Running,
+    /// It had stopped, and the manifest may be its repair.
+    Stopped,
+    /// An earlier boot has stored the manifest, so the other devices may switch at any time.
+    Resumed,
+}
+
 struct Update {
     header: ManifestHeader,
     /// When the header arrived, or when the download last resumed.
@@ -106,6 +117,8 @@ struct Update {
     progress_time: Instant,
     /// Whether the manifest starts without the running council, which must then decide nothing more.
     abandons_council: bool,
+    /// It is known once the manifest is stored, if that continues the state of some stage.
+    handover: Option<StateHandover>,
     phase: Phase,
 }
 
@@ -253,6 +266,15 @@ impl Distribution {
         }
     }
 
+    /// Sets [`Update::handover`], unless it is known.
+    pub fn set_state_handover(&mut self, handover: StateHandover) {
+        self.update.iter_mut().for_each(|update| update.handover = update.handover.or(Some(handover)));
+    }
+
+    pub fn get_state_handover(&self) -> Option<StateHandover> {
+        self.update.as_ref()?.handover
+    }
+
     /// Returns whether the manifest with `header` has arrived from the neighbors, and has yet to be stored.
     pub fn has_received_manifest(&self, header: &ManifestHeader) -> bool {
         (self.update.iter())
@@ -263,7 +285,14 @@ impl Distribution {
     fn start_update(&mut self, now: Instant, header: ManifestHeader, sender: Option<usize>) {
         let phase = Phase::Downloading(Box::new(Download::new(&header, self.peers.len() + 1)));
         let abandons_council = header.epoch_version > self.running.get_header().version;
-        self.update = Some(Update { header, first_seen: now, progress_time: now, abandons_council, phase });
+        self.update = Some(Update {
+            header,
+            first_seen: now,
+            progress_time: now,
+            abandons_council,
+            handover: None,
+            phase,
+        });
         for (index, peer) in self.peers.iter_mut().enumerate() {
             (peer.reported_progress, peer.served_chunk_count) = ((header.version, 0), 0);
             self.outbox.extend((Some(index) != sender).then_some((index, TransferMessage::Offer(header))));
@@ -398,7 +427,8 @@ impl Distribution {
     /// Returns whether a further binding round could leave the stages' state unsaved at the switch.
     pub fn is_binding_held(&self, now: Instant) -> bool {
         let time = self.get_status().and_then(|status| status.activation_time);
-        time.is_some_and(|time| time <= now + self.get_hold_time() && !self.get_hold_time().is_zero())
+        self.get_state_handover() == Some(StateHandover::Resumed)
+            || time.is_some_and(|time| time <= now + self.get_hold_time() && !self.get_hold_time().is_zero())
     }
 
     pub fn poll_manifest(&mut self) -> Option<Arc<SignedManifest>> {
@@ -409,8 +439,8 @@ impl Distribution {
     /// Returns whether the delay has passed, or the mesh has visibly switched: two neighbors, of which at most one
     /// is corrupt, or all responsive ones run the new manifest. The unverified link counts only if no other responds.
     ///
-    /// A member whose log `is_saving` the stages' state waits a little longer. With such state, two neighbors do not
-    /// suffice: a device switches when it restarts, and the mesh must not follow it before the state is saved.
+    /// While the log may be saving a state that the manifest continues, the delay does not suffice, however long an
+    /// outage stops the log. That device follows a neighbor instead, since only committee members learn that the state is saved.
     pub fn is_activation_due(&self, now: Instant, links: &Links, is_saving: bool) -> bool {
         let Some(UpdateStatus { version, activation_time: Some(time), .. }) = self.get_status() else {
             return false;
@@ -421,9 +451,13 @@ impl Distribution {
         }
         let switched_count =
             responsive.iter().filter(|peer| self.peers[**peer].running_version == version).count();
-        let max_count = if self.get_hold_time().is_zero() { 2 } else { usize::MAX };
-        time + self.get_hold_time() * is_saving.into() <= now
-            || switched_count >= responsive.len().clamp(1, max_count)
+        // Until the log stops binding, it must not follow the devices that have been installed with the new manifest.
+        let max_count = match is_saving {
+            true if time <= now => 1,
+            false if self.get_hold_time().is_zero() || self.is_binding_held(now) => 2,
+            _ => usize::MAX,
+        };
+        (time <= now && !is_saving) || switched_count >= responsive.len().clamp(1, max_count)
     }
 
     /// Sends the requests and reports that are due, and sets the next timeout.
@@ -470,8 +504,7 @@ impl Distribution {
         }
         let report_time = self.peers.iter().any(is_behind).then_some(self.next_report);
         let activation_time = self.get_status().and_then(|status| status.activation_time);
-        let switch_times = activation_time.into_iter().flat_map(|time| [time, time + self.get_hold_time()]);
-        let timeouts = [request_timeout, report_time, switch_times.into_iter().find(|time| *time > now)];
+        let timeouts = [request_timeout, report_time, activation_time.filter(|time| *time > now)];
         self.next_timeout = timeouts.into_iter().flatten().min().unwrap_or(Instant::NEVER);
     }
 }

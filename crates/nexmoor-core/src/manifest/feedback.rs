@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::{Setting, StageSpec, Workflow};
+use super::{Manifest, Setting, StageSpec, Workflow};
 
 /// What the planner records in each stage that has stored state.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +45,18 @@ impl StageSpec {
             layout_manifest: layout_manifest as u32,
             layout_hash: layout_hash as u64,
         })
+    }
+}
+
+impl Manifest {
+    /// Returns whether some stage continues the state that it has under `previous`. An epoch continues none.
+    pub(crate) fn keeps_state_of(&self, previous: &Self) -> bool {
+        self.version > previous.version
+            && self.get_epoch_version() <= previous.version
+            && self
+                .workflow
+                .list_state_histories()
+                .any(|(_, history)| history.first_manifest <= previous.version)
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
+use nexmoor_core::agent::{find_stored_version, should_resume_update};
 use nexmoor_core::crypto::{PublicKey, SigningKey};
 use nexmoor_core::distribution::UpdateError;
 use nexmoor_core::manifest::{MAX_CHUNK_BYTES, ManifestError, SignedManifest};
@@ -104,14 +105,27 @@ impl Membership {
         self.stored.take_if(|_| matches!(kind, FaultKind::WipeDisk | FaultKind::DamagedDisk));
     }
 
-    /// Selects the manifest for a new agent, and returns whether it differs from that of the previous one.
-    pub fn select_newest(&mut self) -> bool {
-        let newest = self.stored.as_ref().unwrap_or(&self.installed).clone();
-        !Arc::ptr_eq(&std::mem::replace(&mut self.running, newest), &self.running)
+    pub fn get_newest(&self) -> Arc<Fleet> {
+        self.stored.as_ref().unwrap_or(&self.installed).clone()
     }
 }
 
 impl Device {
+    /// Returns the manifest that an earlier boot was about to leave, if this boot must run it first.
+    pub fn find_resumed_fleet(&self) -> Option<Arc<Fleet>> {
+        let (state, next) = (self.disk.stored_state.as_deref()?, self.membership.stored.as_ref()?);
+        let version = find_stored_version(state)?;
+        self.environment.fleets.list_fleets().into_iter().find(|previous| {
+            previous.get_version() == version
+                && should_resume_update(
+                    state,
+                    &previous.plan.mesh,
+                    next.plan.mesh.get_manifest(),
+                    self.get_unix_time(),
+                )
+        })
+    }
+
     fn store_manifest(&mut self, fleet: Arc<Fleet>) -> Option<Result<(), UpdateError>> {
         let (agent, now) = self.get_running_agent()?;
         let result = agent.accept_manifest(now, fleet.plan.signed_manifest.clone());
@@ -134,7 +148,9 @@ impl Device {
         if let Some(fleet) = self.membership.received.take_if(|_| !self.condition.has_failing_writes) {
             self.store_manifest(fleet);
         } else if is_due {
-            let (unix_time, Some(config)) = (self.get_unix_time(), self.build_config()) else {
+            let (unix_time, Some(config)) =
+                (self.get_unix_time(), self.build_config(self.membership.get_newest()))
+            else {
                 self.kill_agent();
                 return self.drain_agent();
             };

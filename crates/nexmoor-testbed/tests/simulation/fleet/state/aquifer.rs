@@ -1,9 +1,12 @@
 //! The three rules of stored state, under faults and across manifests.
 
+use std::ops::Range;
+
 use nexmoor_core::manifest::Setting;
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_plan::NewEpoch;
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::scenario::Scenario;
 
 use super::super::{add_fault, add_partition, submit_update};
 use super::{ALLOCATION, GROUNDWATER, PERIOD_S, ROW_COUNT, Run, create_scenario};
@@ -88,19 +91,34 @@ fn a_lost_state_is_partial_until_the_operator_sets_it() {
     assert_eq!(run.check_answers(8)[&10], ROW_COUNT);
 }
 
-/// Restarts the first `restart_count` devices while they store a new manifest and the binding round of cycle 2 is unsaved.
-fn restart_during_update(restart_count: u32) {
-    let scenario = create_scenario("direct");
-    let mut run = Run::new(&scenario, 2);
+/// Six council members are on the first side, and ten on the second.
+const SIDES_WITHOUT_QUORUM: [Range<u32>; 2] = [0..7, 7..30];
+
+/// Submits a manifest, and runs until the binding round of cycle 2 is decided and unsaved.
+fn start_update_before_binding_round(scenario: &Scenario) -> Run {
+    let mut run = Run::new(scenario, 2);
     run.run_until(2, 0.0);
     submit_update(&mut run.simulation, &scenario.deployment, 0);
     while !run.bound_cycles.contains(&2) {
         run.run_until(0, run.simulation.get_time_s() + 0.1);
     }
-    (0..restart_count).for_each(|device| add_fault(&mut run.simulation, FaultKind::Crash, device, 0.5));
-    run.run_until(4, 50.0);
+    run
+}
+
+/// Asserts that every device has switched, and has the central solver's head in `cycle`.
+#[track_caller]
+fn assert_state_is_kept(mut run: Run, cycle: usize) {
+    run.run_until(cycle, 50.0);
     assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
-    assert_eq!((run.check_answers(0)[&4], run.simulation.get_manifest_version(NodeId(15))), (ROW_COUNT, 2));
+    assert_eq!(run.check_answers(0)[&cycle], ROW_COUNT);
+    assert!((0..ROW_COUNT as u32).all(|device| run.simulation.get_manifest_version(NodeId(device)) == 2));
+}
+
+/// Restarts the first `restart_count` devices while they store a new manifest.
+fn restart_during_update(restart_count: u32) {
+    let mut run = start_update_before_binding_round(&create_scenario("direct"));
+    (0..restart_count).for_each(|device| add_fault(&mut run.simulation, FaultKind::Crash, device, 0.5));
+    assert_state_is_kept(run, 4);
 }
 
 #[test]
@@ -108,9 +126,43 @@ fn three_devices_that_restart_during_a_manifest_update_do_not_lose_the_state() {
     restart_during_update(3);
 }
 
-/// See `journal/bugs/fleet/restart_during_update_loses_state.md`.
 #[test]
-#[should_panic(expected = "StateLost")]
-fn known_issue_a_blackout_during_a_manifest_update_loses_the_state() {
+fn a_blackout_during_a_manifest_update_does_not_lose_the_state() {
     restart_during_update(ROW_COUNT as u32);
+}
+
+#[test]
+fn devices_that_return_one_by_one_from_a_blackout_during_a_manifest_update_do_not_lose_the_state() {
+    let mut run = start_update_before_binding_round(&create_scenario("direct"));
+    run.run_until(0, run.simulation.get_time_s() + 0.5);
+    for device in 0..ROW_COUNT as u32 {
+        add_fault(&mut run.simulation, FaultKind::Crash, device, 1.0 + 10.0 * f64::from(device * 7 % 30));
+    }
+    assert_state_is_kept(run, 10);
+}
+
+#[test]
+fn a_partition_that_stops_the_log_beyond_the_switch_does_not_lose_the_state() {
+    let mut run = start_update_before_binding_round(&create_scenario("direct"));
+    run.run_until(0, run.simulation.get_time_s() + 0.5);
+    add_partition(&mut run.simulation, SIDES_WITHOUT_QUORUM, 4.0 * PERIOD_S);
+    run.run_until(6, 0.0);
+    assert_eq!(run.bound_cycles.last(), Some(&2));
+    assert_state_is_kept(run, 9);
+}
+
+#[test]
+fn a_manifest_that_sets_the_state_does_not_wait_for_a_stopped_log() {
+    let mut scenario = create_scenario("direct");
+    let mut run = start_update_before_binding_round(&scenario);
+    run.run_until(0, run.simulation.get_time_s() + 0.5);
+    add_partition(&mut run.simulation, SIDES_WITHOUT_QUORUM, 10.0 * PERIOD_S);
+    run.run_until(6, 0.0);
+    assert_eq!(run.simulation.get_manifest_version(NodeId(0)), 1);
+    scenario.deployment.workflow.stages[GROUNDWATER]
+        .settings
+        .insert("state_version".into(), Setting::Number(1.0));
+    submit_update(&mut run.simulation, &scenario.deployment, 0);
+    run.run_until(9, 0.0);
+    assert_eq!(run.simulation.get_manifest_version(NodeId(0)), 3);
 }
