@@ -4,8 +4,9 @@ use alloc::vec::Vec;
 
 use super::Computations;
 use super::computation::Computation;
-use super::region::list_iteration_keys;
-use crate::crypto::encode_value;
+use super::region::{list_iteration_keys, restore_reduction};
+use crate::ZoneId;
+use crate::crypto::{Digest, encode_value};
 use crate::runtime::Runtime;
 use crate::storage::StoredComputation;
 
@@ -17,6 +18,25 @@ impl Computation {
         let concluded = self.history.iter().flatten().map(|(phase, _)| phase);
         let running = self.evaluator.list_phases().map(|(_, phase)| phase);
         concluded.chain(running).any(|phase| phase.query.iteration.is_some())
+    }
+
+    /// Stores the batches with `prefixes`, whose aggregate this member signs, if `phase` is an iteration of a binding round.
+    /// Returns whether it is. The council signs only one result, so the site must offer the same aggregate after a restart.
+    pub(super) fn store_commits(
+        &self,
+        runtime: &mut Runtime,
+        (phase, region): (Digest, ZoneId),
+        prefixes: &[[u8; 8]],
+    ) -> bool {
+        let is_stored = self.snapshot.header.binding_cycle.is_some() && self.find_iteration(phase).is_some();
+        if let Some(state) = self.regions.get(&region).filter(|_| is_stored)
+            && let Some(batches) = state.commits.find_batches(phase, prefixes)
+            && runtime.get_member_state().iterations.checked_commits.get(&(phase, region)) != Some(&batches)
+            && encode_value(&batches).len() <= MAX_STORED_BYTES
+        {
+            runtime.store.modify_state().member.iterations.checked_commits.insert((phase, region), batches);
+        }
+        is_stored
     }
 
     fn store_progress(&mut self, runtime: &mut Runtime) {
@@ -52,7 +72,8 @@ impl Computations {
     /// Applies the stored values to the computation at `index`. They are verified like received ones, so those of another
     /// input snapshot have no effect.
     fn restore_progress(&mut self, runtime: &Runtime, index: usize) {
-        let Some(stored) = &runtime.get_member_state().iterations.binding else { return };
+        let iterations = &runtime.get_member_state().iterations;
+        let Some(stored) = &iterations.binding else { return };
         for phase_result in &stored.phase_results {
             self.handle_phase_result(&runtime.environment, phase_result, &[]);
             if self.0[index].has_concluded(phase_result.content.phase) {
@@ -61,6 +82,9 @@ impl Computations {
         }
         for (phase, region, details) in &stored.region_details {
             self.handle_details(*phase, *region, details);
+        }
+        for (key, batches) in &iterations.checked_commits {
+            restore_reduction(&runtime.environment, &mut self.0[index], *key, batches);
         }
     }
 
@@ -77,6 +101,10 @@ impl Computations {
             self.0[index].stored_count = Some(0);
         }
         let computation = &mut self.0[index];
+        let is_running = |(phase, _): &(Digest, ZoneId)| computation.find_phase(*phase).is_some();
+        if !runtime.get_member_state().iterations.checked_commits.keys().all(is_running) {
+            runtime.store.modify_state().member.iterations.checked_commits.retain(|key, _| is_running(key));
+        }
         if computation.has_iteration() {
             computation.store_progress(runtime);
         } else if computation.evaluator.is_complete()

@@ -247,6 +247,7 @@ fn convert_member(member: Member, iterations: Iterations) -> MemberState {
         iterations: StoredIterations {
             signed_results: [signed.clone(), signed],
             binding: iterations.binding,
+            checked_commits: Default::default(),
         },
     }
 }

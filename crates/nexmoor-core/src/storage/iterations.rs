@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::stage::Payload;
-use crate::wire::{Certificate, PhaseResult};
+use crate::wire::{Certificate, CommitBatch, PhaseResult};
 use crate::{Round, ZoneId};
 
 /// The progress of a binding round that has begun an iteration.
@@ -63,6 +63,8 @@ pub(crate) struct StoredIterations {
     pub signed_results: [SignedResults; 2],
     /// It stays until a later binding round iterates, or ends without an iteration.
     pub binding: Option<StoredComputation>,
+    /// The commits whose aggregate this member has signed in a running phase of the binding round, by phase and region.
+    pub checked_commits: BTreeMap<(Digest, ZoneId), Vec<Arc<CommitBatch>>>,
 }
 
 #[cfg(test)]

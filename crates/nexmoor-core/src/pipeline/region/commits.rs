@@ -8,7 +8,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::state::build_members;
+use super::state::{build_members, evaluate_cells, reduce_region};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
@@ -47,11 +47,20 @@ impl CommitStore {
         self.batches.retain(|_, (_, batch)| batch.phase != phase);
     }
 
+    fn find_batch(&self, phase: Digest, prefix: &[u8; 8]) -> Option<&Arc<CommitBatch>> {
+        self.batches.get(prefix).map(|(_, batch)| batch).filter(|batch| batch.phase == phase)
+    }
+
+    /// Returns the batches with `prefixes`, or `None` if one of those is not held.
+    pub fn find_batches(&self, phase: Digest, prefixes: &[[u8; 8]]) -> Option<Vec<Arc<CommitBatch>>> {
+        prefixes.iter().map(|prefix| self.find_batch(phase, prefix).cloned()).collect()
+    }
+
     /// Returns each unit's payload in the batches with `prefixes`, or `None` if one of those is not held.
     pub fn collect_payloads(&self, phase: Digest, prefixes: &[[u8; 8]]) -> Option<BTreeMap<u32, &Payload>> {
         let mut payloads = BTreeMap::new();
         for prefix in prefixes {
-            let (_, batch) = self.batches.get(prefix).filter(|(_, batch)| batch.phase == phase)?;
+            let batch = self.find_batch(phase, prefix)?;
             payloads.extend(batch.commits.iter().map(|(unit, payload, _)| (*unit, payload)));
         }
         Some(payloads)
@@ -117,6 +126,21 @@ impl CommitStore {
         }
         Verdict::Done
     }
+}
+
+/// Computes the details of `region` in the running phase `id` again, from the `batches` that an earlier boot has checked.
+pub(in crate::pipeline) fn restore_reduction(
+    environment: &Environment,
+    computation: &mut Computation,
+    (id, region): (Digest, ZoneId),
+    batches: &[Arc<CommitBatch>],
+) -> Option<()> {
+    let (stage_index, phase) = computation.find_phase(id).map(|(index, phase)| (index, phase.clone()))?;
+    let prefixes = Vec::from_iter(batches.iter().map(|batch| batch.compute_prefix()));
+    let held = batches.iter().map(|batch| (environment.node, batch.clone()));
+    computation.regions.get_mut(&region)?.commits.batches.extend(prefixes.iter().copied().zip(held));
+    evaluate_cells(environment, computation, region)?;
+    reduce_region(environment, computation, region, (stage_index, &phase), &prefixes).map(drop)
 }
 
 /// Returns whether a member may reduce `phase` now on the batches with `prefixes`.
@@ -229,6 +253,17 @@ impl CommitCollector {
         let (region, now, timing) = (self.unsent.region, runtime.environment.now, runtime.environment.timing);
         let commit_time = computation.last_progress + timing.get_timeout(plan.timeout_hops);
         let store = &mut computation.regions.get_mut(&region)?.commits;
+        // The council may have begun to sign the aggregate of an earlier boot or leader, and would then sign no other.
+        if let Some(batches) = runtime.get_member_state().iterations.checked_commits.get(&(phase.id, region)) {
+            if !batches.iter().map(|batch| batch.compute_prefix()).eq(self.prefixes.iter().copied()) {
+                (self.prefixes, self.requests) = Default::default();
+                for batch in batches.clone() {
+                    self.unsent.commits.clone_from(&batch.commits);
+                    self.forward_batch(runtime, store, members);
+                }
+            }
+            return Some(());
+        }
         let find_commit = |(_, unit): &(NodeId, u32)| store.received.get(&(phase.id, *unit)).cloned();
         let arrivals: Vec<_> = self.awaited.iter().filter_map(find_commit).collect();
         for Signed { content, signature } in arrivals.iter().map(|signed| &**signed) {

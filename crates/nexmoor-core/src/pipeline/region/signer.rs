@@ -59,6 +59,12 @@ pub(crate) fn handle_reduce(
     }
     match compute_aggregate_digest(environment, computation, (region, id), commits) {
         None => Verdict::Lacking(Vec::from([Dependency::Computation(id)])),
+        Some(statement)
+            if statement == header.statement && computation.store_commits(runtime, (id, region), commits) =>
+        {
+            runtime.send_durable_vote(header.author, statement);
+            Verdict::Done
+        }
         statement => runtime.vote_if_expected(header, statement),
     }
 }

@@ -1,15 +1,17 @@
 //! An iteration has many valid phase results, and each council member signs only the first that it is asked for.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::crypto::Digest;
 use nexmoor_core::wire::{Aggregate, Item, Request, RequestBody, Statement};
+use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{generate_with, has_binding_answers};
 use crate::schedules::injector::{Injector, certify_statement};
-use crate::schedules::{SETTLE_S, drop_items};
+use crate::schedules::{SETTLE_S, drop_items, inject_fault};
 
 /// Runs until the iteration has an aggregate, and returns it. The leader's requests to conclude it are lost.
 fn wait_for_aggregate(simulation: &mut Simulation) -> Aggregate {
@@ -33,9 +35,8 @@ fn wait_for_aggregate(simulation: &mut Simulation) -> Aggregate {
     state.lock().unwrap().1.clone().unwrap()
 }
 
-/// The last proposer asks a blocking minority of the council to conclude on the aggregate after `edit`, before the leader's
-/// request arrives. Returns whether the honest devices settle the binding round within the cycle.
-fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
+/// Returns a mesh of 9 devices that each iterate their own row.
+fn create_mesh(seed: u64) -> Simulation {
     let options = GenerateOptions {
         topology: Some(Topology::Dense),
         cycle_count: 1,
@@ -44,11 +45,14 @@ fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
         corrupt_fraction: Some(0.0),
         ..GenerateOptions::new(Kind::Calm, 9, 1)
     };
-    let mut simulation = Simulation::new(
-        &generate_with(options, &[("groundwater.method", "jacobi"), ("groundwater.unit", "device")]),
-        1,
-    )
-    .unwrap();
+    let overrides = [("groundwater.method", "jacobi"), ("groundwater.unit", "device")];
+    Simulation::new(&generate_with(options, &overrides), seed).unwrap()
+}
+
+/// The last proposer asks a blocking minority of the council to conclude on the aggregate after `edit`, before the leader's
+/// request arrives. Returns whether the honest devices settle the binding round within the cycle.
+fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
+    let mut simulation = create_mesh(1);
     let mesh = simulation.get_mesh().clone();
     let configuration = mesh.get_first_configuration();
     let proposers = configuration.list_proposers();
@@ -85,4 +89,33 @@ fn a_corrupt_root_member_does_not_split_the_votes_on_an_iteration() {
         settles_despite_rival(|aggregate| aggregate.details = Some(Digest::default())),
         "the binding heads stay partial"
     );
+}
+
+/// The council has signed a result, but the proposer gets no vote before every device restarts. A second iteration would
+/// stop at other values, which the council may not sign.
+#[test]
+fn a_power_failure_during_the_vote_on_an_iteration_does_not_split_the_votes() {
+    for seed in 1..=4 {
+        let mut simulation = create_mesh(seed);
+        let (nodes, aggregate) =
+            (Vec::from_iter(simulation.get_mesh().get_nodes()), wait_for_aggregate(&mut simulation));
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let shared = request_count.clone();
+        drop_items(&mut simulation, move |item| match item {
+            Item::Request(signed) if matches!(signed.content.body, RequestBody::Conclude { phase, .. } if phase == aggregate.phase) => {
+                shared.fetch_add(1, Ordering::Relaxed);
+                false
+            }
+            Item::Vote(_) => true,
+            _ => false,
+        });
+        simulation.run_for(SETTLE_S / 2.0);
+        assert!(request_count.load(Ordering::Relaxed) > 0, "the council was not asked");
+        assert!(nodes.iter().all(|node| !has_binding_answers(&simulation, *node)));
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.5);
+        simulation.run_for(1.0);
+        let has_settled =
+            simulation.wait_until(SETTLE_S, |mesh| nodes.iter().all(|node| has_binding_answers(mesh, *node)));
+        assert!(has_settled, "the binding heads stay partial with seed {seed}");
+    }
 }
