@@ -1,6 +1,6 @@
 //! Evaluates finished stages at one device. Committee members and the device itself run the same code.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -20,6 +20,17 @@ use crate::{Mesh, NodeId, Reason, ZoneId};
 /// Returns whether a stage's results may be labeled settled and read downstream.
 pub(super) fn is_trusted(environment: &Environment, stage_index: usize) -> bool {
     environment.stages[stage_index].is_verifiable() || environment.mesh.get_policy().assume_no_corrupt_devices
+}
+
+/// Returns the indexes of the stages for which `is_source` holds, and of those that read one.
+pub(super) fn list_dependent_stages(mesh: &Mesh, is_source: impl Fn(usize) -> bool) -> BTreeSet<usize> {
+    let mut indexes = BTreeSet::new();
+    for (index, stage) in mesh.get_manifest().workflow.stages.iter().enumerate() {
+        if is_source(index) || stage.get_upstream_indexes().any(|upstream| indexes.contains(&upstream)) {
+            indexes.insert(index);
+        }
+    }
+    indexes
 }
 
 #[derive(Clone)]

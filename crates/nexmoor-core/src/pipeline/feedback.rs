@@ -22,20 +22,6 @@ pub(super) struct FinishedRegion<'a> {
     pub omitted: BTreeSet<usize>,
 }
 
-/// Returns the indexes of the stages for which `has_iteration` holds, and of those that read one.
-pub(super) fn list_omitted_stages(
-    environment: &Environment,
-    has_iteration: impl Fn(usize) -> bool,
-) -> BTreeSet<usize> {
-    let mut indexes = BTreeSet::new();
-    for (index, stage) in environment.mesh.get_manifest().workflow.stages.iter().enumerate() {
-        if has_iteration(index) || stage.get_upstream_indexes().any(|upstream| indexes.contains(&upstream)) {
-            indexes.insert(index);
-        }
-    }
-    indexes
-}
-
 /// Moves the sum of each key to its first element. The others stay 0, so that a batch need not carry them.
 fn merge_equal_keys(devices: &mut [Elements]) {
     let mut sums = BTreeMap::<u64, f64>::new();

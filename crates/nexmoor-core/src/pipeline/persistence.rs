@@ -14,12 +14,6 @@ use crate::storage::StoredComputation;
 const MAX_STORED_BYTES: usize = 100_000;
 
 impl Computation {
-    fn has_iteration(&self) -> bool {
-        let concluded = self.history.iter().flatten().map(|(phase, _)| phase);
-        let running = self.evaluator.list_phases().map(|(_, phase)| phase);
-        concluded.chain(running).any(|phase| phase.query.iteration.is_some())
-    }
-
     /// Stores the batches with `prefixes`, whose aggregate this member signs, if `phase` is an iteration of a binding round.
     /// Returns whether it is. The council signs only one result, so the site must offer the same aggregate after a restart.
     pub(super) fn store_commits(
@@ -105,7 +99,7 @@ impl Computations {
         if !runtime.get_member_state().iterations.checked_commits.keys().all(is_running) {
             runtime.store.modify_state().member.iterations.checked_commits.retain(|key, _| is_running(key));
         }
-        if computation.has_iteration() {
+        if (0..computation.history.len()).any(|index| computation.has_begun_iteration(index)) {
             computation.store_progress(runtime);
         } else if computation.evaluator.is_complete()
             && runtime.get_member_state().iterations.binding.is_some()

@@ -17,7 +17,7 @@ const ROUTED_INDEX: usize = usize::MAX;
 /// What the device holds. Each progress has the round of its input snapshot, which is the same at all devices.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Context {
-    /// The latest outcome, and when the first one of its input snapshot arrived.
+    /// The latest outcome, and when it arrived.
     pub latest: Option<(Progress, Instant)>,
     /// The highest outcome that is verified and not evaluated.
     pub pending: Option<Progress>,

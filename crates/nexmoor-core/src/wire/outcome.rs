@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Digest;
 use crate::stage::{Payload, StageError};
 use crate::table::Entry;
-use crate::wire::{EntryTag, EntryTags, NodeSet, Progress, RoundHeader, StageState, Statement, Vote};
+use crate::wire::{EntryTag, EntryTags, NodeSet, OutcomeUpdate, Progress, RoundHeader, StageState, Statement, Vote};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// What a leader chooses about an outcome. No choice can make an outcome state anything false.
@@ -145,6 +145,8 @@ pub struct OutcomePiece {
     pub excluded: NodeSet,
     /// The outcome.
     pub outcome: Option<Arc<Outcome>>,
+    /// The outcome as a difference from the one that the recipients have been sent last, in place of `outcome`.
+    pub update: Option<Arc<OutcomeUpdate>>,
     /// [`Outcome::get_stage_progress`], and the signatures.
     pub signatures: Option<(Progress, Vote)>,
 }
@@ -180,6 +182,22 @@ mod tests {
         assert_eq!((outcome.base_round, &*outcome.header), (Some(Round(4)), &create_header(5, &[7, 20])));
         outcome.toggle_header(&base);
         assert_eq!(outcome, original);
+    }
+
+    #[test]
+    fn an_update_restores_only_the_outcome_that_follows_its_base() {
+        let mut earlier = create_outcomes(2).remove(0);
+        earlier.stages = Vec::from([StageState::Waiting, StageState::Waiting]);
+        earlier.part.results.push((2, Vec::from([Ok(Payload::default())])));
+        let mut later = earlier.clone();
+        (later.stages[1], later.progress.phase_result_count) = (StageState::Done(Payload::default()), 1);
+        later.part.results.insert(0, (1, Vec::from([Ok(Vec::from([0.5]).into())])));
+        let update = OutcomeUpdate::from_difference(&earlier, &later).unwrap();
+        assert_eq!((update.stages.len(), update.results.len()), (1, 1));
+        assert_eq!(update.restore_outcome(&earlier).as_ref(), Some(&later));
+        assert_eq!(update.restore_outcome(&later), None);
+        later.part.entry_tags = EntryTags::from_iter([EntryTag::Short(2)]);
+        assert_eq!(OutcomeUpdate::from_difference(&earlier, &later), None);
     }
 
     #[test]

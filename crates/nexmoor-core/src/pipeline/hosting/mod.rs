@@ -176,13 +176,14 @@ impl Hosting {
         Some((format!("iterate:{}", mesh.get_manifest().workflow.stages[stage_index].name), value))
     }
 
-    /// Runs this device's units of `zone`. Those that `previous` lacks start on the output of `build_members`.
+    /// Runs this device's units of `zone`. Those that `previous` lacks start on the output of `build_members`. A site member
+    /// passes the digest of the input `snapshot`, and also runs the units of zones.
     fn advance_zone<'a>(
         &mut self,
         runtime: &mut Runtime,
         previous: &mut HostedUnits,
         (evaluator, zone): (&Evaluator, ZoneId),
-        is_member: bool,
+        snapshot: Option<Digest>,
         build_members: impl Fn(&Environment, usize, &[NodeId]) -> Result<Vec<Member<'a>>, StageError>,
     ) {
         let (round, is_binding) = (evaluator.header.round, evaluator.header.binding_cycle.is_some());
@@ -192,7 +193,7 @@ impl Hosting {
         }
         for (stage_index, phase) in evaluator.list_phases() {
             let Some(plan) = phase.query.iteration.as_ref().filter(|plan| {
-                plan.placement.is_per_device() || (is_member && plan.placement != Placement::Shard)
+                plan.placement.is_per_device() || (snapshot.is_some() && plan.placement != Placement::Shard)
             }) else {
                 continue;
             };
@@ -227,8 +228,11 @@ impl Hosting {
                     });
                     Unit::new(environment.now, round, key, iteration)
                 };
-                let running = previous.units.remove(&key).filter(|unit| unit.round == round);
+                // A zone's unit may have started on another proposal for the round.
+                let origin = snapshot.filter(|_| !plan.placement.is_per_device());
+                let running = previous.units.remove(&key).filter(|unit| (unit.round, unit.origin) == (round, origin));
                 let mut unit = running.unwrap_or_else(start_unit);
+                unit.origin = origin;
                 let running = RunningPhase { phase, plan, configuration, region, find_host };
                 unit.advance_unit(runtime, &mut self.state, &running);
                 if number == node.0
@@ -303,24 +307,33 @@ impl Hosting {
         let views = outcomes.get_latest().into_iter().chain(outcomes.get_binding(runtime));
         for view in views.filter(|view| has_turn(&view.evaluator)) {
             let source = (&view.evaluator, runtime.environment.mesh.get_cell(runtime.environment.node));
-            self.advance_zone(runtime, &mut previous, source, false, |environment, stage_index, nodes| {
+            self.advance_zone(runtime, &mut previous, source, None, |environment, stage_index, nodes| {
                 nodes.iter().map(|node| view.build_member(environment, stage_index, *node)).collect()
             });
         }
         let (latest_round, cycle) =
             (runtime.get_latest_proposal().round, runtime.environment.get_cycle_position().cycle);
+        // The zones' units of a binding round start on its latest endorsement, while the council votes.
+        let endorsement = computations.find_endorsement(runtime);
         for computation in computations.list_mut().filter(|computation| {
-            computation.decision.is_some()
+            let is_binding = computation.snapshot.header.binding_cycle == Some(cycle);
+            let is_current = match computation.decision {
+                Some(_) => is_binding || computation.proposal.round == latest_round,
+                None => {
+                    is_binding
+                        && endorsement.as_ref().is_some_and(|held| held.content.proposal == computation.proposal)
+                        && !computation.evaluator.has_device_units()
+                }
+            };
+            is_current
                 && has_turn(&computation.evaluator)
-                && (computation.proposal.round == latest_round
-                    || computation.snapshot.header.binding_cycle == Some(cycle))
                 && computation.evaluator.list_phases().any(|(_, phase)| phase.query.iteration.is_some())
         }) {
             let mut regions: Vec<ZoneId> = computation.regions.keys().copied().collect();
             regions.retain(|region| evaluate_cells(&runtime.environment, computation, *region).is_some());
             for region in regions {
                 let source = (&computation.evaluator, region);
-                self.advance_zone(runtime, &mut previous, source, true, |environment, stage_index, nodes| {
+                self.advance_zone(runtime, &mut previous, source, Some(computation.digest), |environment, stage_index, nodes| {
                     build_members(environment, computation, stage_index, nodes)
                 });
             }

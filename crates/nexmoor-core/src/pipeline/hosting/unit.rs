@@ -118,6 +118,8 @@ struct Peer {
 
 pub(super) struct Unit {
     pub round: Round,
+    /// The digest of the input snapshot on which a zone's unit has started.
+    pub origin: Option<Digest>,
     key: UnitKey,
     pub iteration: Result<Box<dyn Iteration>, StageError>,
     peers: Vec<Peer>,
@@ -148,6 +150,7 @@ impl Unit {
     ) -> Self {
         Self {
             round,
+            origin: None,
             key,
             iteration,
             peers: Vec::new(),
@@ -191,10 +194,10 @@ impl Unit {
         (self.phase, self.is_update_pending, self.next_update) = (phase.id, true, environment.now);
     }
 
-    /// Returns whether an earlier boot may have taken part in this round. A shard's unit starts before the decision.
+    /// Returns whether an earlier boot may have taken part in this round. The unit of a shard or a zone starts before the decision.
     fn has_restarted(&self, host: &HostState, plan: &IterationPlan) -> bool {
         self.round < host.first_own_round
-            || (self.round == host.first_own_round && plan.placement == Placement::Shard)
+            || (self.round == host.first_own_round && !plan.placement.is_per_device())
     }
 
     /// Runs one update if it is due, and returns whether the iteration has converged.

@@ -237,7 +237,7 @@ impl CommitCollector {
         self.requests.push(request);
     }
 
-    /// Fetches and forwards commits. The shards' units start before the decision, and no phase is reduced before it (D3).
+    /// Fetches and forwards commits. The units of shards and zones start before the decision, and no phase is reduced before it (D3).
     ///
     /// Returns `Some` once every unit of a reachable host has committed, or the iteration has timed out.
     pub fn advance_collection(
@@ -249,7 +249,7 @@ impl CommitCollector {
     ) -> Option<()> {
         let Some(plan) = &phase.query.iteration else { return Some(()) };
         let is_decided = computation.decision.is_some();
-        (is_decided || plan.placement == Placement::Shard).then_some(())?;
+        (is_decided || !plan.placement.is_per_device()).then_some(())?;
         let (region, now, timing) = (self.unsent.region, runtime.environment.now, runtime.environment.timing);
         let commit_time = computation.last_progress + timing.get_timeout(plan.timeout_hops);
         let store = &mut computation.regions.get_mut(&region)?.commits;

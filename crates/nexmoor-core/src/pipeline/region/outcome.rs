@@ -9,7 +9,7 @@ use crate::crypto::encode_value;
 use crate::environment::Environment;
 use crate::feedback::encode_device_values;
 use crate::pipeline::computation::Computation;
-use crate::pipeline::evaluator::Evaluator;
+use crate::pipeline::evaluator::{Evaluator, list_dependent_stages};
 use crate::pipeline::hosting::is_hosted_elsewhere;
 use crate::stage::{Payload, StageError};
 use crate::table::{EntryInput, Table};
@@ -64,13 +64,7 @@ impl Base {
 
 /// Returns the indexes of the stages that have ended with an iteration, and of those that read one.
 fn list_iterated_stages(mesh: &Mesh, computation: &Computation, region: ZoneId) -> BTreeSet<usize> {
-    let mut indexes = BTreeSet::from_iter(list_iteration_keys(computation, region).map(|(index, _)| index));
-    for (index, stage) in mesh.get_manifest().workflow.stages.iter().enumerate() {
-        if stage.get_upstream_indexes().any(|upstream_index| indexes.contains(&upstream_index)) {
-            indexes.insert(index);
-        }
-    }
-    indexes
+    list_dependent_stages(mesh, |index| list_iteration_keys(computation, region).any(|(other, _)| other == index))
 }
 
 /// Returns the progress of an outcome, and the indexes of the stages that it leaves out. It leaves out
@@ -100,6 +94,8 @@ struct PartBuilder<'a> {
     scope: &'a OutcomeScope,
     /// The indexes of the stages that the outcome leaves out.
     omitted: &'a BTreeSet<usize>,
+    /// The indexes of the stages that have begun an iteration, and of those that read one.
+    iterated: BTreeSet<usize>,
 }
 
 impl PartBuilder<'_> {
@@ -155,12 +151,20 @@ impl PartBuilder<'_> {
         }
     }
 
+    /// Returns whether `part` fits [`MAX_PART_BYTES`]. The results of iterations count apart, since they follow in an update.
+    fn is_small(&self, part: &OutcomePart) -> bool {
+        let is_iterated = |(index, _): &&(usize, _)| self.iterated.contains(index);
+        let update_bytes: usize =
+            part.results.iter().filter(is_iterated).map(|result| encode_value(result).len()).sum();
+        update_bytes.max(encode_value(part).len() - update_bytes) <= MAX_PART_BYTES
+    }
+
     /// Returns the parts of the largest zones within `zone` that fit [`MAX_PART_BYTES`] or are cells.
     fn split_zone(&self, zone: ZoneId) -> Vec<OutcomePart> {
         let children = &self.mesh.get_zone(zone).children;
         let may_fit = children.is_empty() || self.mesh.get_zone_nodes(zone).len() <= MAX_PART_NODE_COUNT;
         let part = may_fit.then(|| self.build_part(zone));
-        match part.filter(|part| children.is_empty() || encode_value(part).len() <= MAX_PART_BYTES) {
+        match part.filter(|part| children.is_empty() || self.is_small(part)) {
             Some(part) => Vec::from([part]),
             None => children.iter().flat_map(|child| self.split_zone(*child)).collect(),
         }
@@ -204,7 +208,9 @@ fn assemble_outcomes(
     let state = computation.regions.get(&region)?;
     (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?])
         .then_some(())?;
-    let builder = PartBuilder { environment, mesh, computation, evaluator, state, scope, omitted: &omitted };
+    let iterated = list_dependent_stages(mesh, |index| computation.has_begun_iteration(index));
+    let builder =
+        PartBuilder { environment, mesh, computation, evaluator, state, scope, omitted: &omitted, iterated };
     let parts = match &scope.cells {
         None => mesh.get_region_shards(region).iter().flat_map(|shard| builder.split_zone(*shard)).collect(),
         Some(cells) => {

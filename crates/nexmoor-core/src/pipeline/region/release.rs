@@ -19,7 +19,7 @@ use crate::timer::Timer;
 use crate::topology::PathChoice;
 use crate::transport::{Audience, Delivery};
 use crate::wire::{
-    Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, Progress,
+    Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, OutcomeUpdate, Progress,
     RequestBody, Signatures, Statement, Threshold, Vote,
 };
 use crate::{Instant, NodeId, ZoneId};
@@ -29,6 +29,8 @@ struct Part {
     outcome: Outcome,
     /// The same, with the difference of the header if every recipient can restore that.
     abridged: Outcome,
+    /// The same as a difference from the part that the recipients have been sent in this round, if there is one.
+    update: Option<Arc<OutcomeUpdate>>,
     recipients: Vec<NodeId>,
     /// The members that can relay it, in order.
     relays: Vec<NodeId>,
@@ -54,14 +56,15 @@ impl Part {
         let is_excluded =
             |node: &NodeId| relay.is_some() && self.outcome.header.membership.excluded.contains(*node);
         let item = match signatures {
-            Some(signatures) if relay.is_none() && !is_held => Item::Outcome(Arc::new(Certificate {
+            Some(signatures) if relay.is_none() && !is_held && self.update.is_none() => Item::Outcome(Arc::new(Certificate {
                 content: self.abridged.clone(),
                 signatures: signatures.clone(),
             })),
             _ => Item::OutcomePiece(OutcomePiece {
                 relayed_zone: relay.map(|_| self.outcome.part.zone),
                 excluded: self.recipients.iter().copied().filter(is_excluded).collect(),
-                outcome: (!is_held).then(|| Arc::new(self.abridged.clone())),
+                outcome: (!is_held && self.update.is_none()).then(|| Arc::new(self.abridged.clone())),
+                update: self.update.clone().filter(|_| !is_held),
                 signatures: signatures.map(|signatures| {
                     let vote =
                         Vote::new(self.outcome.get_digest(&runtime.environment.mesh), signatures.clone());
@@ -120,11 +123,15 @@ fn poll_due_release(environment: &mut Environment, computation: &Computation, re
 
 /// Returns the draft for `selection`, which is `None` inside if that selects no device.
 fn build_draft(
-    Runtime { environment, transport, .. }: &mut Runtime,
+    runtime: &mut Runtime,
     computation: &mut Computation,
     leadership: &Leadership<'_>,
     (selection, predicted): (&Recipients, Option<&Evaluator>),
+    released: &[Part],
 ) -> Option<Option<Draft>> {
+    // A device that lacks the base of an update asks its neighbors, which serve only the latest round.
+    let released = if computation.proposal.round < runtime.get_latest_proposal().round { &[] } else { released };
+    let Runtime { environment, transport, .. } = runtime;
     let (environment, region) = (&*environment, leadership.region);
     let mesh = &*environment.mesh;
     let (nodes, table) = (mesh.get_zone_nodes(region), &computation.regions.get(&region)?.table);
@@ -164,7 +171,10 @@ fn build_draft(
             transport.plan_route(environment, leader.as_slice(), Delivery::Paths(PathChoice::Proven), false);
         let mut nodes = route.get_hops()[1..].iter().map(|hop| &hop.node).chain(&recipients);
         let crosses_council = nodes.any(|node| computation.configuration.council.contains(*node));
-        Part { outcome, abridged, recipients, relays, crosses_council, sent: None }
+        let update = released.iter().filter(|earlier| earlier.recipients == recipients).find_map(|earlier| {
+            OutcomeUpdate::from_difference(&earlier.outcome, &outcome).map(Arc::new)
+        });
+        Part { outcome, abridged, update, recipients, relays, crosses_council, sent: None }
     };
     Some(Some(Draft { parts: outcomes.into_iter().map(build_part).collect(), scope }))
 }
@@ -185,10 +195,15 @@ impl Release {
         leadership: &Leadership<'_>,
         predicted: &Evaluator,
     ) {
-        let draft = build_draft(runtime, computation, leadership, (&Recipients::All, Some(predicted)));
+        let selection = (&Recipients::All, Some(predicted));
+        let draft = build_draft(runtime, computation, leadership, selection, self.get_released_parts());
         self.predicted = draft.flatten().map_or_else(Vec::new, |draft| draft.parts);
-        self.predicted.retain(|part| !part.crosses_council);
         self.predicted.iter_mut().for_each(|part| part.send_part(runtime, None));
+    }
+
+    /// Returns the parts of the latest outcome for the whole region.
+    fn get_released_parts(&self) -> &[Part] {
+        self.certified.as_ref().map_or(&[], |(parts, _)| parts)
     }
 
     /// Returns since when a device has waited for the reply to its fetch.
@@ -275,7 +290,8 @@ impl Release {
             Action::Idle => {}
             Action::Wait(time) => _ = runtime.environment.poll_deadline(Timer::FetchRelease, time),
             Action::Build(selection) => {
-                if let Some(mut draft) = build_draft(runtime, computation, leadership, (&selection, None)) {
+                let released = self.get_released_parts();
+                if let Some(mut draft) = build_draft(runtime, computation, leadership, (&selection, None), released) {
                     for part in draft.iter_mut().flat_map(|draft| &mut draft.parts) {
                         let sent =
                             self.predicted.extract_if(.., |other| other.abridged == part.abridged).next();

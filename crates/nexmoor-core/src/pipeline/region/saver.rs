@@ -8,7 +8,8 @@ use crate::environment::Environment;
 use crate::feedback::NextState;
 use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
-use crate::pipeline::feedback::{FinishedRegion, list_omitted_stages};
+use crate::pipeline::evaluator::list_dependent_stages;
+use crate::pipeline::feedback::FinishedRegion;
 use crate::runtime::Runtime;
 use crate::state_sync::Fetch;
 use crate::timer::Timer;
@@ -29,12 +30,8 @@ fn compute_state(
     round: Round,
 ) -> NextState {
     let is_abandoned = round != computation.snapshot.header.round;
-    let omitted = list_omitted_stages(environment, |index| {
-        let running =
-            computation.evaluator.list_phases().filter(|(other, _)| *other == index).map(|(_, phase)| phase);
-        let mut phases = computation.history[index].iter().map(|(phase, _)| phase).chain(running);
-        is_abandoned && phases.any(|phase| phase.query.iteration.is_some())
-    });
+    let omitted =
+        list_dependent_stages(&environment.mesh, |index| is_abandoned && computation.has_begun_iteration(index));
     if let Some(phase) = find_lacking_details(computation, region).filter(|_| !is_abandoned) {
         return NextState::Lacking(Vec::from([Dependency::Details(phase, region)]));
     }

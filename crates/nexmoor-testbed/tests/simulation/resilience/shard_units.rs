@@ -16,7 +16,7 @@ use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{GROUNDWATER, SHARE, generate_with, get_answer, has_binding_answers};
 use crate::schedules::injector::Injector;
-use crate::schedules::{SETTLE_S, drop_items, edit_messages, inject_fault, observe_items};
+use crate::schedules::{SETTLE_S, drop_items, edit_messages, inject_fault, observe_items, observe_messages};
 
 const WINDOW_S: f64 = 5.0;
 
@@ -116,22 +116,35 @@ fn only_signatures_follow_a_predicted_outcome() {
     let scenario = create_scenario(200, "shard");
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_until(WINDOW_S);
-    // For each piece of an outcome with an iterated result: whether it has the outcome, and the signatures.
+    // For each piece of an outcome with an iterated result: whether it has an update of the outcome, and the signatures.
     let kinds = Arc::new(Mutex::new(BTreeSet::new()));
     let shared = kinds.clone();
     observe_items(&mut simulation, move |item| {
-        if let Item::OutcomePiece(OutcomePiece { outcome, signatures, .. }) = item {
-            let progress = outcome
-                .as_ref()
-                .map(|outcome| outcome.progress)
-                .or(signatures.as_ref().map(|(progress, _)| *progress));
-            if progress.is_some_and(|progress| progress.phase_result_count == 1) {
-                shared.lock().unwrap().insert((outcome.is_some(), signatures.is_some()));
+        if let Item::OutcomePiece(OutcomePiece { update, signatures, .. }) = item {
+            let count = (update.as_ref().map(|update| update.phase_result_count))
+                .or(signatures.as_ref().map(|(progress, _)| progress.phase_result_count));
+            if count == Some(1) {
+                shared.lock().unwrap().insert((update.is_some(), signatures.is_some()));
             }
         }
     });
     assert_eq!(assert_settled(&scenario, &mut simulation, None), "block_jacobi");
     assert!(kinds.lock().unwrap().is_superset(&[(true, false), (false, true)].into()), "{kinds:?}");
+}
+
+/// A device that announced its second outcome at once made its neighbors fetch theirs, which were on their way.
+#[test]
+fn no_device_fetches_the_outcome_of_an_iteration_from_a_neighbor() {
+    let scenario = create_scenario(200, "shard");
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(WINDOW_S);
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let (shared, nodes) = (request_count.clone(), simulation.get_mesh().get_nodes());
+    observe_messages(&mut simulation, nodes, move |message| {
+        shared.fetch_add(usize::from(*message == Message::OutcomeRequest), Ordering::Relaxed);
+    });
+    assert_eq!(assert_settled(&scenario, &mut simulation, None), "block_jacobi");
+    assert_eq!(request_count.load(Ordering::Relaxed), 0);
 }
 
 #[test]
