@@ -10,13 +10,12 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::metering::{Work, record_work};
 use nexmoor_core::stage::{
-    Algorithm, Context, Estimate, Forecast, Iteration, IterationStart, Member, Payload, Query, Reduction,
-    Sample, Speculation, StageError, Stateful, Step, Survey, Update,
+    Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Reduction, Sample,
+    StageError, Step, Update,
 };
-use nexmoor_core::{Mesh, NodeId, Reason, Round, Version, ZoneId};
+use nexmoor_core::{NodeId, Round, Version, ZoneId};
 
 /// A stage's index, and whether the round is binding.
 type Sequence = (usize, bool);
@@ -156,50 +155,9 @@ struct MonitoredAlgorithm {
     traces_iterations: bool,
 }
 
-#[deny(clippy::missing_trait_methods)]
 impl Algorithm for MonitoredAlgorithm {
-    fn get_survey(&self) -> Option<&dyn Survey> {
-        self.inner.get_survey()
-    }
-
-    fn get_speculation(&self) -> Option<&dyn Speculation> {
-        self.inner.get_speculation()
-    }
-
-    fn get_state(&self) -> Option<&dyn Stateful> {
-        self.inner.get_state()
-    }
-
-    fn get_previous_range(&self, stage_index: usize) -> [f64; 2] {
-        self.inner.get_previous_range(stage_index)
-    }
-
-    fn list_group_values(&self, context: &Context<'_>, result: &Payload) -> Vec<(String, Vec<f64>)> {
-        self.inner.list_group_values(context, result)
-    }
-
-    fn has_common_value(&self) -> bool {
-        self.inner.has_common_value()
-    }
-
-    fn is_verifiable(&self) -> bool {
-        self.inner.is_verifiable()
-    }
-
-    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
-        self.inner.get_answer_reason(certified_reason)
-    }
-
-    fn reads_previous_details(&self, query: &Query) -> bool {
-        self.inner.reads_previous_details(query)
-    }
-
-    fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
-        self.inner.prepare_device(mesh, node);
-    }
-
-    fn forecast_iterations(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
-        self.inner.forecast_iterations(mesh, spec)
+    fn get_wrapped(&self) -> Option<&dyn Algorithm> {
+        Some(&*self.inner)
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
@@ -255,14 +213,6 @@ impl Algorithm for MonitoredAlgorithm {
     ) -> Result<Estimate, StageError> {
         record_arithmetic(1, [result, cell_result]);
         self.inner.evaluate(context, result, cell_result, member)
-    }
-
-    fn predict_result(&self, context: &Context<'_>, query: &Query) -> Option<Payload> {
-        self.inner.predict_result(context, query)
-    }
-
-    fn has_shard_units(&self) -> bool {
-        self.inner.has_shard_units()
     }
 
     fn prepare_unit(

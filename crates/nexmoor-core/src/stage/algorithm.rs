@@ -148,54 +148,67 @@ pub trait Survey: Send + Sync {
 
 /// A stage's algorithm. One instance serves all rounds and, in the simulator, all devices.
 pub trait Algorithm: Send + Sync {
+    /// Returns the algorithm that this one wraps. Every method with a default then forwards to it.
+    fn get_wrapped(&self) -> Option<&dyn Algorithm> {
+        None
+    }
+
     /// Returns this stage's pre-aggregation.
     fn get_survey(&self) -> Option<&dyn Survey> {
-        None
+        self.get_wrapped()?.get_survey()
     }
 
     /// Returns this stage's speculation, with which it may finish without a phase.
     fn get_speculation(&self) -> Option<&dyn Speculation> {
-        None
+        self.get_wrapped()?.get_speculation()
     }
 
     /// Returns the state that this stage keeps between cycles, unless that is only its last value.
     fn get_state(&self) -> Option<&dyn Stateful> {
-        None
+        self.get_wrapped()?.get_state()
     }
 
     /// Returns the range outside which every `previous` value of the stage at `stage_index` has the same effect on this
     /// stage as the range's end. Devices get their values clamped to it, which takes fewer bytes.
-    fn get_previous_range(&self, _stage_index: usize) -> [f64; 2] {
-        [f64::MIN, f64::MAX]
+    fn get_previous_range(&self, stage_index: usize) -> [f64; 2] {
+        self.get_wrapped().map_or([f64::MIN, f64::MAX], |inner| inner.get_previous_range(stage_index))
     }
 
     /// Returns whether the stage is done after its pre-aggregation, with the same value at every device.
     fn has_common_value(&self) -> bool {
-        false
+        self.get_wrapped().is_some_and(Algorithm::has_common_value)
     }
 
     /// Returns whether a corrupt device is unable to change the result. If not, the answer is settled only
     /// under [`Policy::assume_no_corrupt_devices`](crate::manifest::Policy::assume_no_corrupt_devices).
     fn is_verifiable(&self) -> bool {
-        true
+        self.get_wrapped().is_none_or(Algorithm::is_verifiable)
     }
 
     /// Called once when the agent of `node` starts, so that data which its rounds will need is not computed on
     /// their critical path. Skipping it must not change any result.
-    fn prepare_device(&self, _mesh: &Mesh, _node: NodeId) {}
+    fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
+        self.get_wrapped().inspect(|inner| inner.prepare_device(mesh, node));
+    }
 
     /// Predicts the exchanges between neighbors for the planner's report, if the stage `spec` has any. An error says
     /// why they cannot be predicted.
-    fn forecast_iterations(&self, _mesh: &Mesh, _spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
-        Ok(None)
+    fn forecast_iterations(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
+        self.get_wrapped().map_or(Ok(None), |inner| inner.forecast_iterations(mesh, spec))
+    }
+
+    /// Returns whether a phase of this stage may have an iteration. The planner lets no other stage's state depend on such a
+    /// stage, since an iteration's result cannot be computed again.
+    fn has_iterations(&self) -> bool {
+        self.get_wrapped().is_some_and(Algorithm::has_iterations)
     }
 
     /// Returns the first step, once all upstream stages are settled and at least one device contributes.
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError>;
 
     /// Returns whether the phase of `query` reads the details of the preceding one. Neither may have an iteration.
-    fn reads_previous_details(&self, _query: &Query) -> bool {
-        false
+    fn reads_previous_details(&self, query: &Query) -> bool {
+        self.get_wrapped().is_some_and(|inner| inner.reads_previous_details(query))
     }
 
     /// Reduces one cell. `members` lists all its devices in ascending order, contributors or not.
@@ -230,12 +243,15 @@ pub trait Algorithm: Send + Sync {
     /// cell. A region's site does this for all its cells, so that only the output is sent to the devices.
     fn evaluate_cell(
         &self,
-        _context: &Context<'_>,
-        _result: &Payload,
-        _cell: ZoneId,
+        context: &Context<'_>,
+        result: &Payload,
+        cell: ZoneId,
         details: &[&Payload],
     ) -> Result<Payload, StageError> {
-        Ok(details.last().copied().cloned().unwrap_or_default())
+        match self.get_wrapped() {
+            Some(inner) => inner.evaluate_cell(context, result, cell, details),
+            None => Ok(details.last().copied().cloned().unwrap_or_default()),
+        }
     }
 
     /// Returns the value at `member`. `cell_result` is the output of [`Self::evaluate_cell`] for the member's
@@ -249,47 +265,49 @@ pub trait Algorithm: Send + Sync {
     ) -> Result<Estimate, StageError>;
 
     /// Returns the name and the value of each group of devices, if `result` has one for each. Every answer lists them.
-    fn list_group_values(&self, _context: &Context<'_>, _result: &Payload) -> Vec<(String, Vec<f64>)> {
-        Vec::new()
+    fn list_group_values(&self, context: &Context<'_>, result: &Payload) -> Vec<(String, Vec<f64>)> {
+        self.get_wrapped().map_or_else(Vec::new, |inner| inner.list_group_values(context, result))
     }
 
     /// Returns the reason that answers state for a failure with `certified_reason`. Unlike that one, it may change between
     /// builds, since no committee or ledger recomputes it.
     fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
-        certified_reason
+        self.get_wrapped().map_or(certified_reason, |inner| inner.get_answer_reason(certified_reason))
     }
 
     /// Returns the result that the iteration of `query` will probably end with, bit for bit. The sites then send their outcomes
-    /// while the root concludes. For that, [`Self::evaluate_cell`] gets only the details within the region.
-    fn predict_result(&self, _context: &Context<'_>, _query: &Query) -> Option<Payload> {
-        None
+    /// while the council concludes. For that, [`Self::evaluate_cell`] gets only the details within the region.
+    fn predict_result(&self, context: &Context<'_>, query: &Query) -> Option<Payload> {
+        self.get_wrapped()?.predict_result(context, query)
     }
 
     /// Returns whether every iteration of this stage has [`Placement::Shard`](super::Placement::Shard). Tasks are not
     /// certified, so a host ignores those of any other stage.
     fn has_shard_units(&self) -> bool {
-        false
+        self.get_wrapped().is_some_and(Algorithm::has_shard_units)
     }
 
     /// With [`Placement::Shard`](super::Placement::Shard): returns what the host of `shard` needs of its devices `members`.
     /// It is sent over the radio, and a corrupt site member can substitute any valid payload.
     fn prepare_unit(
         &self,
-        _context: &Context<'_>,
-        _query: &Query,
-        _shard: ZoneId,
-        _members: &[Member<'_>],
+        context: &Context<'_>,
+        query: &Query,
+        shard: ZoneId,
+        members: &[Member<'_>],
     ) -> Result<Payload, StageError> {
-        Ok(Payload::default())
+        self.get_wrapped()
+            .map_or(Ok(Payload::default()), |inner| inner.prepare_unit(context, query, shard, members))
     }
 
     /// Starts the iteration of one device or zone at its host. It runs until the stage ends, across phases,
     /// unless a later query moves it to another host. The `context` of a shard's unit has only the mesh.
     fn start_iteration(
         &self,
-        _context: &Context<'_>,
-        _start: &IterationStart<'_>,
+        context: &Context<'_>,
+        start: &IterationStart<'_>,
     ) -> Result<Box<dyn Iteration>, StageError> {
-        Err("the query plans an iteration, but the processor has none".into())
+        let inner = self.get_wrapped().ok_or("the query plans an iteration, but the processor has none")?;
+        inner.start_iteration(context, start)
     }
 }

@@ -104,6 +104,11 @@ pub trait Stateful: Send + Sync {
         false
     }
 
+    /// Returns the indexes of the stages that [`Self::compute_elements`] passes to [`FinishedDevice::evaluate_stage`].
+    fn list_evaluated_stages(&self) -> Vec<usize> {
+        Vec::new()
+    }
+
     /// Returns the elements of a device after a binding round.
     fn compute_elements(
         &self,

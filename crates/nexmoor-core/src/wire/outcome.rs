@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Digest;
 use crate::stage::{Payload, StageError};
 use crate::table::Entry;
-use crate::wire::{EntryTag, EntryTags, NodeSet, OutcomeUpdate, Progress, RoundHeader, StageState, Statement, Vote};
+use crate::wire::{
+    EntryTag, EntryTags, NodeSet, OutcomeUpdate, Progress, RoundHeader, StageState, Statement, Vote,
+};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// What a leader chooses about an outcome. No choice can make an outcome state anything false.

@@ -1,11 +1,33 @@
 //! Decides for each stage with stored state whether a plan continues that state, or begins with the initial values.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::feedback::compute_layout_hash;
 use nexmoor_core::manifest::{Manifest, StageSpec, StateHistory};
 use nexmoor_core::stage::{Algorithm, SettingError, Settings};
+
+/// Refuses a stage whose elements depend on another stage's iteration. The log abandons an iteration that an outage has
+/// interrupted, and nobody could then tell whether valves have acted on its result.
+fn check_sources(mesh: &Mesh, stages: &[Arc<dyn Algorithm>], stage_index: usize) -> Result<(), SettingError> {
+    let specs = &mesh.get_manifest().workflow.stages;
+    let Some(state) = stages[stage_index].get_state() else { return Ok(()) };
+    let mut sources = BTreeSet::from_iter(specs[stage_index].get_upstream_indexes());
+    sources.extend(state.list_evaluated_stages());
+    while let Some(index) = sources.pop_last() {
+        if index != stage_index && stages[index].has_iterations() {
+            let message = format!(
+                "the state of stage {} depends on this stage's iteration, whose result cannot be computed again after \
+                 an outage; expected a method or a processor without an iteration",
+                specs[stage_index].name
+            );
+            return Err(SettingError::new(&specs[index], "method", message));
+        }
+        sources.extend(specs[index].get_upstream_indexes());
+    }
+    Ok(())
+}
 
 /// Returns the index of each stage that has stored state, with its history after the `previous` manifest.
 pub(super) fn list_histories(
@@ -22,6 +44,7 @@ pub(super) fn list_histories(
                 "only the planner writes this setting",
             ));
         }
+        check_sources(mesh, stages, index)?;
         let state_version =
             Settings::new(mesh, spec).get_integer_in(StageSpec::STATE_VERSION_KEY, 0..=u32::MAX)?;
         if algorithm.get_state().is_none() && workflow.list_previous_readers(index).next().is_none() {

@@ -3,15 +3,13 @@
 //! The Jacobi methods check the ranges together with their residual. A direct phase yields its values only once it has
 //! ended, so a further phase follows: its query is that result, and each cell's detail is what its devices get.
 
-use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use nexmoor_core::ZoneId;
 use nexmoor_core::stage::{
-    Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Reduction, StageError,
-    Step,
+    Algorithm, Context, Estimate, Member, Payload, Query, Reduction, StageError, Step,
 };
-use nexmoor_core::{Mesh, NodeId, ZoneId};
 
 use super::Method;
 use super::real::Real;
@@ -35,8 +33,8 @@ fn is_direct_phase(query: &Query) -> bool {
 }
 
 impl<T: Real> Algorithm for CheckedSolve<T> {
-    fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
-        self.solver.prepare_device(mesh, node);
+    fn get_wrapped(&self) -> Option<&dyn Algorithm> {
+        Some(&self.solver)
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
@@ -142,31 +140,5 @@ impl<T: Real> Algorithm for CheckedSolve<T> {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         self.solver.evaluate(context, result, cell_result, member)
-    }
-
-    fn predict_result(&self, context: &Context<'_>, query: &Query) -> Option<Payload> {
-        self.solver.predict_result(context, query)
-    }
-
-    fn has_shard_units(&self) -> bool {
-        self.solver.has_shard_units()
-    }
-
-    fn prepare_unit(
-        &self,
-        context: &Context<'_>,
-        query: &Query,
-        shard: ZoneId,
-        members: &[Member<'_>],
-    ) -> Result<Payload, StageError> {
-        self.solver.prepare_unit(context, query, shard, members)
-    }
-
-    fn start_iteration(
-        &self,
-        context: &Context<'_>,
-        start: &IterationStart<'_>,
-    ) -> Result<Box<dyn Iteration>, StageError> {
-        self.solver.start_iteration(context, start)
     }
 }

@@ -345,6 +345,10 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         Some(encode_result(Method::BlockJacobi, self.block_jacobi.as_ref()?.plan_accuracy(&attempt)?))
     }
 
+    fn has_iterations(&self) -> bool {
+        self.jacobi.is_some() || self.block_jacobi.is_some()
+    }
+
     fn has_shard_units(&self) -> bool {
         self.block_jacobi.as_ref().is_some_and(BlockJacobi::has_shard_units)
     }

@@ -10,10 +10,10 @@ use alloc::vec::Vec;
 
 use nexmoor_core::crypto::{decode_value, encode_value};
 use nexmoor_core::stage::{
-    Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Reduction, Settings,
-    Speculation, StageError, StageValues, Stateful, Step, Survey,
+    Algorithm, Context, Estimate, Member, Payload, Query, Reduction, Settings, StageError, StageValues,
+    Stateful, Step,
 };
-use nexmoor_core::{Mesh, NodeId, ZoneId};
+use nexmoor_core::{Mesh, ZoneId};
 use once_cell::race::OnceBox;
 use serde::{Deserialize, Serialize};
 
@@ -142,20 +142,12 @@ impl<T: Real> TransientSolve<T> {
 }
 
 impl<T: Real> Algorithm for TransientSolve<T> {
+    fn get_wrapped(&self) -> Option<&dyn Algorithm> {
+        Some(&*self.solver)
+    }
+
     fn get_state(&self) -> Option<&dyn Stateful> {
         Some(&*self.system)
-    }
-
-    fn get_survey(&self) -> Option<&dyn Survey> {
-        self.solver.get_survey()
-    }
-
-    fn get_speculation(&self) -> Option<&dyn Speculation> {
-        self.solver.get_speculation()
-    }
-
-    fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
-        self.solver.prepare_device(mesh, node);
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
@@ -219,16 +211,6 @@ impl<T: Real> Algorithm for TransientSolve<T> {
         }
     }
 
-    fn evaluate_cell(
-        &self,
-        context: &Context<'_>,
-        result: &Payload,
-        cell: ZoneId,
-        details: &[&Payload],
-    ) -> Result<Payload, StageError> {
-        self.solver.evaluate_cell(context, result, cell, details)
-    }
-
     fn evaluate(
         &self,
         context: &Context<'_>,
@@ -243,32 +225,6 @@ impl<T: Real> Algorithm for TransientSolve<T> {
             relative_error: (error + DRIFT_SHARE * tolerance).min(tolerance).max(error),
             ..estimate
         })
-    }
-
-    fn predict_result(&self, context: &Context<'_>, query: &Query) -> Option<Payload> {
-        self.solver.predict_result(context, query)
-    }
-
-    fn has_shard_units(&self) -> bool {
-        self.solver.has_shard_units()
-    }
-
-    fn prepare_unit(
-        &self,
-        context: &Context<'_>,
-        query: &Query,
-        shard: ZoneId,
-        members: &[Member<'_>],
-    ) -> Result<Payload, StageError> {
-        self.solver.prepare_unit(context, query, shard, members)
-    }
-
-    fn start_iteration(
-        &self,
-        context: &Context<'_>,
-        start: &IterationStart<'_>,
-    ) -> Result<Box<dyn Iteration>, StageError> {
-        self.solver.start_iteration(context, start)
     }
 }
 

@@ -230,7 +230,8 @@ impl Hosting {
                 };
                 // A zone's unit may have started on another proposal for the round.
                 let origin = snapshot.filter(|_| !plan.placement.is_per_device());
-                let running = previous.units.remove(&key).filter(|unit| (unit.round, unit.origin) == (round, origin));
+                let running =
+                    previous.units.remove(&key).filter(|unit| (unit.round, unit.origin) == (round, origin));
                 let mut unit = running.unwrap_or_else(start_unit);
                 unit.origin = origin;
                 let running = RunningPhase { phase, plan, configuration, region, find_host };
@@ -321,7 +322,9 @@ impl Hosting {
                 Some(_) => is_binding || computation.proposal.round == latest_round,
                 None => {
                     is_binding
-                        && endorsement.as_ref().is_some_and(|held| held.content.proposal == computation.proposal)
+                        && endorsement
+                            .as_ref()
+                            .is_some_and(|held| held.content.proposal == computation.proposal)
                         && !computation.evaluator.has_device_units()
                 }
             };
@@ -333,9 +336,15 @@ impl Hosting {
             regions.retain(|region| evaluate_cells(&runtime.environment, computation, *region).is_some());
             for region in regions {
                 let source = (&computation.evaluator, region);
-                self.advance_zone(runtime, &mut previous, source, Some(computation.digest), |environment, stage_index, nodes| {
-                    build_members(environment, computation, stage_index, nodes)
-                });
+                self.advance_zone(
+                    runtime,
+                    &mut previous,
+                    source,
+                    Some(computation.digest),
+                    |environment, stage_index, nodes| {
+                        build_members(environment, computation, stage_index, nodes)
+                    },
+                );
             }
         }
         self.advance_tasks(runtime, &mut previous, outcomes);

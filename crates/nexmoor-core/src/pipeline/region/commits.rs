@@ -254,7 +254,8 @@ impl CommitCollector {
         let commit_time = computation.last_progress + timing.get_timeout(plan.timeout_hops);
         let store = &mut computation.regions.get_mut(&region)?.commits;
         // The council may have begun to sign the aggregate of an earlier boot or leader, and would then sign no other.
-        if let Some(batches) = runtime.get_member_state().iterations.checked_commits.get(&(phase.id, region)) {
+        if let Some(batches) = runtime.get_member_state().iterations.checked_commits.get(&(phase.id, region))
+        {
             if !batches.iter().map(|batch| batch.compute_prefix()).eq(self.prefixes.iter().copied()) {
                 (self.prefixes, self.requests) = Default::default();
                 for batch in batches.clone() {

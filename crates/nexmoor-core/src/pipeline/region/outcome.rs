@@ -64,7 +64,9 @@ impl Base {
 
 /// Returns the indexes of the stages that have ended with an iteration, and of those that read one.
 fn list_iterated_stages(mesh: &Mesh, computation: &Computation, region: ZoneId) -> BTreeSet<usize> {
-    list_dependent_stages(mesh, |index| list_iteration_keys(computation, region).any(|(other, _)| other == index))
+    list_dependent_stages(mesh, |index| {
+        list_iteration_keys(computation, region).any(|(other, _)| other == index)
+    })
 }
 
 /// Returns the progress of an outcome, and the indexes of the stages that it leaves out. It leaves out

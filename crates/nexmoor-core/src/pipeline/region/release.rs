@@ -19,8 +19,8 @@ use crate::timer::Timer;
 use crate::topology::PathChoice;
 use crate::transport::{Audience, Delivery};
 use crate::wire::{
-    Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, OutcomeUpdate, Progress,
-    RequestBody, Signatures, Statement, Threshold, Vote,
+    Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, OutcomeUpdate,
+    Progress, RequestBody, Signatures, Statement, Threshold, Vote,
 };
 use crate::{Instant, NodeId, ZoneId};
 
@@ -56,10 +56,12 @@ impl Part {
         let is_excluded =
             |node: &NodeId| relay.is_some() && self.outcome.header.membership.excluded.contains(*node);
         let item = match signatures {
-            Some(signatures) if relay.is_none() && !is_held && self.update.is_none() => Item::Outcome(Arc::new(Certificate {
-                content: self.abridged.clone(),
-                signatures: signatures.clone(),
-            })),
+            Some(signatures) if relay.is_none() && !is_held && self.update.is_none() => {
+                Item::Outcome(Arc::new(Certificate {
+                    content: self.abridged.clone(),
+                    signatures: signatures.clone(),
+                }))
+            }
             _ => Item::OutcomePiece(OutcomePiece {
                 relayed_zone: relay.map(|_| self.outcome.part.zone),
                 excluded: self.recipients.iter().copied().filter(is_excluded).collect(),
@@ -130,7 +132,8 @@ fn build_draft(
     released: &[Part],
 ) -> Option<Option<Draft>> {
     // A device that lacks the base of an update asks its neighbors, which serve only the latest round.
-    let released = if computation.proposal.round < runtime.get_latest_proposal().round { &[] } else { released };
+    let released =
+        if computation.proposal.round < runtime.get_latest_proposal().round { &[] } else { released };
     let Runtime { environment, transport, .. } = runtime;
     let (environment, region) = (&*environment, leadership.region);
     let mesh = &*environment.mesh;
@@ -171,9 +174,10 @@ fn build_draft(
             transport.plan_route(environment, leader.as_slice(), Delivery::Paths(PathChoice::Proven), false);
         let mut nodes = route.get_hops()[1..].iter().map(|hop| &hop.node).chain(&recipients);
         let crosses_council = nodes.any(|node| computation.configuration.council.contains(*node));
-        let update = released.iter().filter(|earlier| earlier.recipients == recipients).find_map(|earlier| {
-            OutcomeUpdate::from_difference(&earlier.outcome, &outcome).map(Arc::new)
-        });
+        let update = released
+            .iter()
+            .filter(|earlier| earlier.recipients == recipients)
+            .find_map(|earlier| OutcomeUpdate::from_difference(&earlier.outcome, &outcome).map(Arc::new));
         Part { outcome, abridged, update, recipients, relays, crosses_council, sent: None }
     };
     Some(Some(Draft { parts: outcomes.into_iter().map(build_part).collect(), scope }))
@@ -291,7 +295,9 @@ impl Release {
             Action::Wait(time) => _ = runtime.environment.poll_deadline(Timer::FetchRelease, time),
             Action::Build(selection) => {
                 let released = self.get_released_parts();
-                if let Some(mut draft) = build_draft(runtime, computation, leadership, (&selection, None), released) {
+                if let Some(mut draft) =
+                    build_draft(runtime, computation, leadership, (&selection, None), released)
+                {
                     for part in draft.iter_mut().flat_map(|draft| &mut draft.parts) {
                         let sent =
                             self.predicted.extract_if(.., |other| other.abridged == part.abridged).next();

@@ -30,8 +30,9 @@ fn compute_state(
     round: Round,
 ) -> NextState {
     let is_abandoned = round != computation.snapshot.header.round;
-    let omitted =
-        list_dependent_stages(&environment.mesh, |index| is_abandoned && computation.has_begun_iteration(index));
+    let omitted = list_dependent_stages(&environment.mesh, |index| {
+        is_abandoned && computation.has_begun_iteration(index)
+    });
     if let Some(phase) = find_lacking_details(computation, region).filter(|_| !is_abandoned) {
         return NextState::Lacking(Vec::from([Dependency::Details(phase, region)]));
     }

@@ -284,6 +284,10 @@ impl<P: Processor> Algorithm for Adapter<P> {
         self.processor.is_verifiable()
     }
 
+    fn has_iterations(&self) -> bool {
+        true
+    }
+
     fn forecast_iterations(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
         if P::SCOPE == Scope::Coupled {
             return Err("the planner does not run a processor with Scope::Coupled".into());

@@ -39,6 +39,8 @@ pub(super) struct Candidates<'a> {
     pub is_local: bool,
     /// Whether a stage reads the result in the next cycle. An abandoned iteration would leave it an older one.
     pub has_feedback: bool,
+    /// Whether a stage reads the result in the same round. Its stored state may not depend on an iteration.
+    pub has_downstream: bool,
 }
 
 /// How a round starts. It turns to the direct method after `max_failure_count` failed checks.
@@ -145,6 +147,7 @@ pub(super) fn select_method(
         Method::Auto if candidates.has_feedback => {
             (Choice::Direct, "direct, as a stage reads the previous result")
         }
+        Method::Auto if candidates.has_downstream => (Choice::Direct, "direct, as a stage reads the result"),
         Method::Auto => select_automatically(mesh, times, candidates),
         Method::Jacobi => return select_units(mesh, options.unit, times, candidates),
         Method::BlockJacobi => {

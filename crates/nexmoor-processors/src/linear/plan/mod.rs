@@ -194,6 +194,7 @@ pub(super) fn build_plan(
         is_local: residual_gain <= MAX_LOCAL_GAIN,
         has_feedback: (workflow.find_stage_index(&spec.name))
             .is_some_and(|index| workflow.list_previous_readers(index).next().is_some()),
+        has_downstream: workflow.has_downstream(spec),
     };
     let (choice, reason) =
         select_method(mesh, options, &times, candidates).map_err(|cause| refuse_method(&cause))?;

@@ -205,6 +205,10 @@ impl Stateful for Balances {
         true
     }
 
+    fn list_evaluated_stages(&self) -> Vec<usize> {
+        vec![self.allocation_index]
+    }
+
     fn compute_elements(
         &self,
         context: &Context<'_>,

@@ -102,7 +102,8 @@ fn a_power_failure_during_the_vote_on_an_iteration_does_not_split_the_votes() {
         let request_count = Arc::new(AtomicUsize::new(0));
         let shared = request_count.clone();
         drop_items(&mut simulation, move |item| match item {
-            Item::Request(signed) if matches!(signed.content.body, RequestBody::Conclude { phase, .. } if phase == aggregate.phase) => {
+            Item::Request(signed) if matches!(signed.content.body, RequestBody::Conclude { phase, .. } if phase == aggregate.phase) =>
+            {
                 shared.fetch_add(1, Ordering::Relaxed);
                 false
             }

@@ -6,6 +6,7 @@ use nexmoor_core::NodeId;
 use nexmoor_plan::{Deployment, parse_workflow};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{add_fault, remove_device, submit_update};
 use super::{ALLOCATION, ROW_COUNT, Run, build_deployment, list_binding_answers};
@@ -44,6 +45,24 @@ fn list_balances(run: &Run) -> BTreeMap<usize, [f64; 3]> {
         }
     }
     balances
+}
+
+#[test]
+fn the_planner_refuses_balances_that_depend_on_an_iteration() {
+    let plan_farms = |method: &str| {
+        let mut deployment = build_farms(None);
+        let mean = format!(
+            "[[input]]\nname = 'demand'\nminimum = 0\nmaximum = 10\n\
+             [[stage]]\nname = 'mean'\nprocessor = 'mean'\nfield = 'demand'\nmethod = '{method}'"
+        );
+        let stages = &mut deployment.workflow.stages;
+        stages[ALLOCATION].upstream = vec![0];
+        stages.insert(0, parse_workflow(&mean).unwrap().stages.remove(0));
+        Simulation::new(&Scenario::new(deployment), 1).map(drop).map_err(|error| error.to_string())
+    };
+    assert_eq!(plan_farms("certified"), Ok(()));
+    let error = plan_farms("push_sum").unwrap_err();
+    assert!(error.contains("stage mean, setting method: the state of stage balance depends on"), "{error}");
 }
 
 #[test]
