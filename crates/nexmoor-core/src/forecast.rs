@@ -3,7 +3,7 @@
 //!
 //! Nothing here is certified or repeated: a wrong or lost message only makes the round run its phases.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
@@ -22,6 +22,9 @@ const MIN_SAMPLE_DIVISOR: usize = 8;
 
 /// A shard with readings of this share of its devices after the window is taken to be complete.
 const COLLECTED_PERCENT: usize = 85;
+
+/// From this many devices on, the early batches of a first cycle are a sample whose box lists at most a third of the devices.
+const MIN_PRELIMINARY_NODE_COUNT: usize = 3000;
 
 /// The guess that a proposer has sent for a cycle.
 pub(crate) struct ReceivedGuess {
@@ -65,19 +68,20 @@ fn poll_offset(environment: &mut Environment, timer: Timer, offset: Duration) ->
     )
 }
 
-/// Returns whether no earlier round supplies a guess, so that the next round misses unless the forecast is complete.
-fn needs_forecast(runtime: &Runtime) -> bool {
+/// Returns whether no round has had a result yet, so that the tables hold no inputs to forecast from.
+fn is_first_cycle(runtime: &Runtime) -> bool {
     let mut conclusions =
         runtime.get_latest_proposal().snapshot.iter().flat_map(|snapshot| &snapshot.speculation.conclusions);
     conclusions.all(Option::is_none)
 }
 
-/// Returns whether the summary of a full poll waits for the root's guess, which it does for a few seconds if it needs one.
-pub(crate) fn poll_guess_wait(runtime: &mut Runtime) -> bool {
+/// Returns whether the summary of a full poll waits for the root's guess, which it does for a few seconds if the previous round
+/// supplies no `own_guess`.
+pub(crate) fn poll_guess_wait(runtime: &mut Runtime, own_guess: &Guess) -> bool {
     let position = runtime.environment.get_cycle_position();
     let end = position.window + compute_early_lead(&runtime.environment) * 6 / 5;
     has_forecasts(&runtime.environment)
-        && needs_forecast(runtime)
+        && own_guess.stages.is_empty()
         && !position.is_in_window
         && find_open_cycle(runtime).is_some()
         && runtime.find_root_guess().is_none()
@@ -135,7 +139,7 @@ fn forecast_region<'a>(
         let inputs = Vec::from_iter(inputs);
         // After a round with inputs, a shard that has never sent one is more likely cut off than late.
         let is_open = !is_collected(runtime, *shard, &find_record)
-            && (needs_forecast(runtime) || inputs.iter().any(|(_, _, current)| current.is_some()));
+            && (is_first_cycle(runtime) || inputs.iter().any(|(_, _, current)| current.is_some()));
         let is_expected = |(node, decided, current): &(NodeId, Option<&[f64]>, Option<&[f64]>)| {
             decided.or(*current).is_some() || (is_open && runtime.transport.is_reachable(environment, *node))
         };
@@ -145,14 +149,62 @@ fn forecast_region<'a>(
     Some(merge_forecasts(environment, &Vec::from_iter(&forecasts)))
 }
 
+/// The readings on which a region's forecast rests.
+#[derive(Clone, Copy)]
+enum Sample {
+    /// Those of the early batches, so that the guess precedes the summaries.
+    Early,
+    /// Nearly all. A first cycle has no earlier inputs, so an early sample lists twice as many devices in the summaries.
+    Complete,
+}
+
+impl Sample {
+    /// Returns the samples of this cycle's forecasts, each with the time into the cycle at which its forecast is overdue.
+    fn list_schedule(runtime: &Runtime) -> Vec<(Self, Duration)> {
+        let environment = &runtime.environment;
+        let (window, lead) = (environment.get_cycle_position().window, compute_early_lead(environment));
+        if !is_first_cycle(runtime) {
+            return Vec::from([(Self::Early, window - lead * 2 / 5)]);
+        }
+        let is_large = environment.mesh.get_node_count() >= MIN_PRELIMINARY_NODE_COUNT;
+        Vec::from_iter(
+            is_large
+                .then_some((Self::Early, window))
+                .into_iter()
+                .chain([(Self::Complete, window + lead / 3)]),
+        )
+    }
+
+    /// Returns whether `find_record` returns this sample of each shard of `region`.
+    fn is_held<'a>(
+        self,
+        runtime: &Runtime,
+        region: ZoneId,
+        find_record: impl Fn(NodeId) -> Option<&'a Record>,
+    ) -> bool {
+        let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
+        mesh.get_region_shards(region).iter().all(|shard| match self {
+            Self::Early => {
+                let nodes = mesh.get_zone_nodes(*shard);
+                let readings =
+                    nodes.iter().filter_map(|node| find_current_values(environment, find_record(*node)));
+                *shard == region || readings.count() * MIN_SAMPLE_DIVISOR >= nodes.len()
+            }
+            Self::Complete => is_collected(runtime, *shard, &find_record),
+        })
+    }
+}
+
 /// The messages of one cycle.
 #[derive(Default)]
 struct Exchange {
     cycle: u64,
-    /// By region.
-    forecasts: BTreeMap<ZoneId, InputForecast>,
-    sent_zones: BTreeSet<ZoneId>,
-    sent_guess: Option<Guess>,
+    /// By region: the latest forecast, and the number of those that have arrived.
+    forecasts: BTreeMap<ZoneId, (InputForecast, usize)>,
+    /// By region: the number of forecasts that this device has sent.
+    sent_counts: BTreeMap<ZoneId, usize>,
+    /// The latest guess that this device has sent, and the least number of a region's forecasts at that time.
+    sent_guess: Option<(Guess, usize)>,
 }
 
 #[derive(Default)]
@@ -184,24 +236,36 @@ impl Forecaster {
         if members.first() == Some(&author)
             || (members.contains(&author) && !exchange.forecasts.contains_key(&zone))
         {
-            exchange.forecasts.insert(zone, forecast.clone());
+            let count = exchange.forecasts.get(&zone).map_or(0, |(_, count)| *count);
+            exchange.forecasts.insert(zone, (forecast.clone(), count.saturating_add(1)));
         }
         Some(())
     }
 
-    /// Sends the guess to the computing sites, once every region's forecast has arrived.
+    /// Sends the guess to the computing sites, once every region's forecast has arrived, and again once every region has
+    /// refined it.
     fn send_guess(&mut self, runtime: &mut Runtime) -> Option<()> {
         let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
         let forecasts =
             environment.mesh.get_regions().iter().map(|region| self.exchange.forecasts.get(region));
-        let forecast = merge_forecasts(environment, &forecasts.collect::<Option<Vec<_>>>()?);
+        let (forecasts, counts): (Vec<_>, Vec<usize>) =
+            forecasts.map(|held| held.map(|(forecast, count)| (forecast, *count))).collect::<Option<_>>()?;
+        let (least_count, most_count) = (*counts.iter().min()?, *counts.iter().max()?);
+        // A guess for each refined region would cross the batches several times.
+        self.exchange
+            .sent_guess
+            .as_ref()
+            .is_none_or(|(_, count)| *count < least_count || least_count == most_count)
+            .then_some(())?;
+        let forecast = merge_forecasts(environment, &forecasts);
         let guess = build_guess(
             environment,
             runtime.get_latest_proposal(),
             &runtime.build_operator_values(),
             Some(&forecast),
         );
-        (self.exchange.sent_guess.replace(guess.clone()).as_ref() != Some(&guess)).then_some(())?;
+        let previous = self.exchange.sent_guess.replace((guess.clone(), least_count));
+        previous.is_none_or(|(previous, _)| previous != guess).then_some(())?;
         // Any of them may come to lead the summary, and one region without the guess costs a phase.
         let sites = configuration
             .regions
@@ -227,30 +291,19 @@ impl Forecaster {
         let (position, lead) =
             (runtime.environment.get_cycle_position(), compute_early_lead(&runtime.environment));
         poll_offset(&mut runtime.environment, Timer::Forecast, position.window - lead).then_some(())?;
-        let region_end =
-            if needs_forecast(runtime) { position.window + lead / 3 } else { position.window - lead * 2 / 5 };
+        let schedule = Sample::list_schedule(runtime);
         for (region, sites) in mesh.get_regions().iter().zip(&configuration.regions) {
-            let has_sample = |shard: &ZoneId| {
-                let nodes = mesh.get_zone_nodes(*shard);
-                let has_reading = |node: &&NodeId| {
-                    find_current_values(&runtime.environment, find_record(*region, **node)).is_some()
-                };
-                shard == region
-                    || nodes.iter().filter(has_reading).count() * MIN_SAMPLE_DIVISOR >= nodes.len()
-            };
-            // Without earlier inputs, a sample of half the readings lists a fifth of the devices in the summaries.
-            let is_sampled = |shard: &ZoneId| match needs_forecast(runtime) {
-                true => is_collected(runtime, *shard, |node| find_record(*region, node)),
-                false => has_sample(shard),
-            };
-            if !self.exchange.sent_zones.contains(region)
+            let find_record = |node| find_record(*region, node);
+            let sent_count = self.exchange.sent_counts.get(region).copied().unwrap_or(0);
+            if let Some(&(sample, end)) = schedule.get(sent_count)
                 && position.elapsed < position.window + lead
                 && runtime.find_rank(&sites.list_members()) == Some(0)
-                && (mesh.get_region_shards(*region).iter().all(is_sampled)
-                    || poll_offset(&mut runtime.environment, Timer::Forecast, region_end))
-                && let Some(forecast) = forecast_region(runtime, *region, |node| find_record(*region, node))
+                && (sample.is_held(runtime, *region, find_record)
+                    || poll_offset(&mut runtime.environment, Timer::Forecast, end))
+                && let Some(forecast) = forecast_region(runtime, *region, find_record)
             {
-                self.exchange.sent_zones.insert(*region);
+                self.exchange.sent_counts.insert(*region, sent_count + 1);
+                runtime.environment.request_pass();
                 let body = RequestBody::Forecast { zone: *region, cycle: self.exchange.cycle, forecast };
                 let request = runtime.sign_request(Digest::default(), body);
                 // The way on which the root's request has arrived is known to work.

@@ -123,6 +123,17 @@ fn change_moisture(inputs: &Inputs, mut change: impl FnMut(usize) -> f64) -> Inp
 }
 
 #[test]
+fn a_round_in_which_some_regions_lack_a_guess_supplies_the_next_one() {
+    let (valley, inputs) = (Valley::build_default(), sample_valley(1));
+    let quota = compute_quota(&inputs, 0.6);
+    let first =
+        valley.check_round(&inputs, quota, &[valley.forecast_guess(None, &inputs, quota), Guess::default()]);
+    let guess = valley.pipeline.build_guess(&[Some(quota)], Some(&first), None);
+    assert!(first.phase_count > 0);
+    assert_eq!(valley.check_round(&inputs, quota, &[guess]).phase_count, 0);
+}
+
+#[test]
 fn a_forecast_hits_in_the_first_cycle_and_after_uneven_rain() {
     let (valley, mut generator, mut table) = (Valley::build_default(), create_generator(1), sample_valley(1));
     table.iter_mut().step_by(37).for_each(|input| *input = None);

@@ -34,8 +34,8 @@ use crate::reducers::Ball;
 
 /// A region lists this many devices, and a share of its own. In the whole mesh that share is about [`LISTED_BUDGET`] devices.
 const BASE_LISTED_COUNT: usize = 16;
-const LISTED_BUDGET: f64 = 1_000.0;
-const LISTED_SHARES: [f64; 2] = [0.15, 0.5];
+const LISTED_BUDGET: f64 = 1_400.0;
+const LISTED_SHARES: [f64; 2] = [0.2, 0.5];
 /// A region halves the box at most this often to respect its limit.
 const MAX_HALVING_COUNT: u8 = 6;
 /// The floating-point operations on balls for one device, for a simulated processor's time.
@@ -43,6 +43,15 @@ const OPERATIONS_PER_DEVICE: usize = 3_000;
 
 pub(super) fn record_devices(device_count: usize) {
     record_work(Work::FloatOperation, OPERATIONS_PER_DEVICE * device_count);
+}
+
+/// Returns the prices that the pre-aggregation suggests. If some regions have replaced theirs by a reduction, it returns
+/// those of the first region's guess.
+fn find_likely_prices(terms: &SpeculatedTerms<'_>) -> Option<Interval> {
+    match terms.survey {
+        Some(survey) => Some(Hint::from_payload(survey).ok()?.to_interval()),
+        None => Some(GuessBox::from_payload(terms.regions.iter().flatten().next()?.0).ok()?.price),
+    }
 }
 
 impl BreakpointSearch {
@@ -82,16 +91,12 @@ impl BreakpointSearch {
         let prices = match (terms.survey, tangent) {
             // A phase of the search itself takes fewer bytes, but cannot finish the stages that read this one.
             (Some(_), _) if !self.has_downstream => return None,
-            (Some(survey), _) => Hint::from_payload(survey).ok()?.to_interval(),
             (None, Some(tangent)) => tangent.enclose_price(
                 quota,
                 context.contributor_count,
                 (total?.group.reference_change / f64::from(tangent.surplus)).abs(),
             ),
-            (None, None) => {
-                let (guess, _) = terms.regions.iter().flatten().next()?;
-                GuessBox::from_payload(guess).ok()?.price
-            }
+            _ => find_likely_prices(terms)?,
         };
         Some(Verdict::Retry(GuessBox::from_reference(reference, prices).to_payload()))
     }
@@ -114,10 +119,9 @@ impl BreakpointSearch {
             }
         }
         let verdict = verdict.or_else(|| self.plan_retry(context, terms, (reference, quota), total.as_ref()));
-        let tangent = total.and_then(|total| total.compute_tangent(quota)).or_else(|| {
-            let price = Hint::from_payload(terms.survey?).ok()?.to_interval().center;
-            Tangent::from_price(reference, price, quota, self.cost)
-        });
+        let tangent = total
+            .and_then(|total| total.compute_tangent(quota))
+            .or_else(|| Tangent::from_price(reference, find_likely_prices(terms)?.center, quota, self.cost));
         let state = tangent.map(|tangent| tangent.to_payload()).unwrap_or_default();
         Some((Conclusion { verdict: verdict.unwrap_or_default(), state }, resolution))
     }
