@@ -329,11 +329,12 @@ impl Submitter {
         match self.state {
             State::Sending if context.draft.need > Need::Update => context.target == Some((leader, true)),
             _ => {
-                !is_repetition
-                    && context.draft.need == Need::Update
+                // Under congestion, even a repeated poll says only that the record is still in a queue.
+                let transit_time = context.timeout * u32::from(!is_repetition) + context.queueing_allowance;
+                context.draft.need == Need::Update
                     && !latest.flags.is_provisional
                     && latest.addressee == Some((leader, false))
-                    && context.now < latest.time + context.timeout
+                    && context.now < latest.time + transit_time
             }
         }
     }
@@ -370,7 +371,8 @@ impl Submitter {
     }
 
     /// Returns when a reading from after the window may be signed. In a shard, it waits for the outcome of the scheduled round,
-    /// which needs the airtime. The readings then leave in the order of their submissions, and not in one burst.
+    /// which needs the airtime. The readings then leave in the order of their submissions, and not in one burst. That of a
+    /// restarted device leaves at once, since the round that confirms its boot would otherwise need a successor.
     fn find_release_time(&mut self, context: &Context<'_>) -> Option<Instant> {
         let Context { now, position, draft, .. } = *context;
         let since_window = position.elapsed.saturating_sub(position.window);
@@ -385,7 +387,7 @@ impl Submitter {
         let end = outcome_time.unwrap_or(Instant::NEVER).min(window_end + context.round_timeout / 2);
         let is_new = now < end && self.latest.as_ref().is_some_and(is_superseded);
         let start = self.hold_start.take().or(is_new.then_some(now));
-        let start = start.filter(|_| draft.is_after_window && context.is_in_shard())?;
+        let start = start.filter(|_| draft.is_after_window && draft.is_confirmed && context.is_in_shard())?;
         let time = end + (start - window_end) / 3;
         self.hold_start = (time > now).then_some(start);
         self.hold_start.map(|_| time)
