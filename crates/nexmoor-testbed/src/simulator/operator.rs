@@ -13,11 +13,14 @@ use crate::time::{Microseconds, to_microseconds, to_seconds};
 
 /// How often the operator reads the status while a command has to wait.
 const POLL_INTERVAL_S: f64 = 0.2;
+/// The least time for which the operator waits for a pending command before correcting it, as the clients do.
+const MIN_DECISION_TIMEOUT_S: f64 = 10.0;
 
 /// A command of the workload. The operator repeats it after a refusal, until the next one for its key is due.
 #[derive(Clone)]
 pub(super) struct ScheduledCommand {
     pub assignment: Assignment,
+    pub start: Microseconds,
     pub deadline: Microseconds,
 }
 
@@ -26,8 +29,25 @@ impl Device {
         self.get_running_agent().map(|(agent, _)| agent.get_command_status())
     }
 
+    /// Returns the revision with which `command` replaces another that the mesh has failed to decide. `None` stands for 0.
+    fn select_revision(&mut self, command: &ScheduledCommand) -> Option<u32> {
+        let elapsed_s =
+            Some(to_seconds(self.now - command.start)).filter(|time_s| *time_s >= MIN_DECISION_TIMEOUT_S)?;
+        let (agent, now) = self.get_running_agent()?;
+        let (status, pending) = (agent.get_status(now), agent.get_command_status().pending);
+        let pending = pending.iter().find(|pending| pending.get_key() == command.assignment.get_key())?;
+        let is_stalled = !status.is_in_contact
+            || status.is_log_stalled
+            || elapsed_s >= agent.get_acknowledgment_timeout().as_secs_f64();
+        Some(pending.revision + u32::from(is_stalled && pending.assignment != command.assignment))
+    }
+
     /// Returns `None` if no agent runs.
-    fn sign_and_submit(&mut self, assignment: &Assignment) -> Option<Result<Ticket, InputError>> {
+    fn sign_and_submit(
+        &mut self,
+        assignment: &Assignment,
+        revision: u32,
+    ) -> Option<Result<Ticket, InputError>> {
         let key = self.membership.running.plan.operator_key.clone();
         let (agent, now) = self.get_running_agent()?;
         let version = agent
@@ -35,17 +55,22 @@ impl Device {
             .find_value(assignment.get_key())
             .map_or(Some(0), |value| value.version);
         Some(match (agent.get_log_id(), version) {
-            (Some(log_id), Some(version)) => {
-                agent.submit_command(now, OperatorCommand::sign(&key, log_id, version, assignment.clone()))
-            }
+            (Some(log_id), Some(version)) => agent.submit_command(
+                now,
+                OperatorCommand::sign_revision(&key, log_id, version, revision, assignment.clone()),
+            ),
             (None, _) => Err(InputError::NotStarted),
             (_, None) => Err(InputError::CommandPending(format_key(assignment.get_key()).into())),
         })
     }
 
     /// Submits `assignment` once, and records a parameter's value in the history.
-    pub fn submit_assignment(&mut self, assignment: &Assignment) -> Result<Option<Ticket>, InputError> {
-        let ticket = self.sign_and_submit(assignment).transpose();
+    pub fn submit_assignment(
+        &mut self,
+        assignment: &Assignment,
+        revision: u32,
+    ) -> Result<Option<Ticket>, InputError> {
+        let ticket = self.sign_and_submit(assignment, revision).transpose();
         let fields = &self.environment.plan.mesh.get_manifest().workflow.parameters;
         if let Assignment::Parameter(name, Some(value)) = assignment
             && let Some(parameter_index) = fields.iter().position(|field| field.name == *name)
@@ -72,7 +97,8 @@ impl Device {
     }
 
     pub fn submit_scheduled_command(&mut self, command: ScheduledCommand) {
-        match self.submit_assignment(&command.assignment) {
+        let revision = self.select_revision(&command).unwrap_or(0);
+        match self.submit_assignment(&command.assignment, revision) {
             Ok(ticket) => {
                 self.awaited_commands.extend(ticket.map(|ticket| (self.boot_count, ticket, command)))
             }
@@ -111,7 +137,9 @@ impl Device {
                     let manifest = self.membership.running.plan.mesh.get_manifest();
                     let former = former_values.iter().find(|former| former.get_key() == key);
                     let former = former.filter(|former| former.validate(manifest).is_ok()).cloned();
-                    drop(self.submit_assignment(&former.unwrap_or_else(|| Assignment::create_default(key))));
+                    drop(
+                        self.submit_assignment(&former.unwrap_or_else(|| Assignment::create_default(key)), 0),
+                    );
                 }
             }
         }
@@ -137,7 +165,7 @@ impl Simulation {
         node: NodeId,
         assignment: Assignment,
     ) -> Result<Option<Ticket>, InputError> {
-        self.scheduler.update_device(node, self.now, |device| device.submit_assignment(&assignment))
+        self.scheduler.update_device(node, self.now, |device| device.submit_assignment(&assignment, 0))
     }
 
     /// Sets whether [`Self::submit_manifest`] also calls [`Self::keep_values`], which it does by default.
