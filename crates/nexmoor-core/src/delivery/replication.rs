@@ -10,11 +10,12 @@ use super::placement::{COPY_COUNT, list_holders, list_replicas};
 use super::{Deliveries, Event, Replica, SignedReport, get_key_prefix};
 use crate::archive::{CHUNK_BYTES, get_chunk_interval, poll_pause};
 use crate::crypto::{Digest, encode_value};
+use crate::environment::Environment;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::Audience;
+use crate::transport::{Audience, Transport};
 use crate::wire::{Confirmation, ConfirmationStatus, Item};
 use crate::{Instant, Mesh, NodeId};
 
@@ -38,6 +39,14 @@ fn get_spread_time(mesh: &Mesh) -> Duration {
 /// Returns the least time between two writes of a replica. Its senders wait longer for their acknowledgments.
 pub(crate) fn get_write_interval(mesh: &Mesh) -> Duration {
     get_spread_time(mesh) / 5
+}
+
+/// Returns whether a further round has had its time since the binding one. All devices behind an outage report at once, and
+/// their reports would delay that round.
+fn poll_recovery_end(environment: &mut Environment, transport: &Transport) -> bool {
+    let delay = (environment.timing.get_round_time() * 3).min(environment.mesh.get_policy().period / 4);
+    let completion_time = transport.find_completion_time(environment.get_cycle_position().cycle);
+    completion_time.is_some_and(|time| environment.poll_deadline(Timer::DeliveryReportDelay, time + delay))
 }
 
 fn compute_batch_id(reports: &[SignedReport]) -> Digest {
@@ -160,13 +169,24 @@ impl Deliveries {
     }
 
     /// Returns whether the unreplicated entries are worth a batch. A claim waits for its delivery until its cycle ends, and
-    /// missed cycles wait for the end of the outage.
-    fn has_due_entry(&self, runtime: &Runtime, is_binding_round_complete: bool) -> bool {
+    /// the reports of an outage wait for the end of its recovery.
+    fn has_due_entry(&self, runtime: &mut Runtime, is_binding_round_complete: bool) -> bool {
+        let is_outage_report = |event: &Event| matches!(event, Event::Missed { .. } | Event::Offered);
+        let is_recovered = is_binding_round_complete
+            && runtime
+                .get_device_state()
+                .accounts
+                .list_unreplicated_entries()
+                .any(|entry| is_outage_report(&entry.event))
+            && poll_recovery_end(&mut runtime.environment, &runtime.transport);
         let mut entries = runtime.get_device_state().accounts.list_unreplicated_entries();
         entries.any(|entry| match entry.event {
             _ if self.is_retiring => true,
             Event::Claimed { .. } => entry.cycle != runtime.environment.get_cycle_position().cycle,
-            Event::Missed { .. } => is_binding_round_complete,
+            Event::Missed { .. } => is_recovered,
+            Event::Offered => {
+                is_recovered || entry.cycle != runtime.environment.get_cycle_position().cycle
+            }
             _ => true,
         })
     }

@@ -70,6 +70,7 @@ pub(crate) struct Health {
     holder: Option<NodeId>,
     store: ReportStore,
     steps: StepLogs,
+    boot_time: Instant,
 }
 
 impl Health {
@@ -83,6 +84,7 @@ impl Health {
             holder: None,
             store: ReportStore::new(generation),
             steps: StepLogs::default(),
+            boot_time: environment.now,
         }
     }
 
@@ -185,7 +187,12 @@ impl Health {
     }
 
     /// Follows the cycle, and sends the latest report outside the binding round.
-    pub fn advance_reports(&mut self, runtime: &mut Runtime, is_binding_round_complete: bool) {
+    pub fn advance_reports(
+        &mut self,
+        runtime: &mut Runtime,
+        is_binding_round_complete: bool,
+        is_confirmed: bool,
+    ) {
         let position = runtime.environment.get_cycle_position();
         if is_binding_round_complete {
             self.steps.record_step(&runtime.environment, StepKind::Settled);
@@ -195,7 +202,10 @@ impl Health {
                 .zip(list_verdicts(runtime))
                 .for_each(|(link, verdict)| link.record_verdict(verdict));
         }
-        let is_paused = poll_pause(runtime, is_binding_round_complete);
+        // Devices that restart together would otherwise report to the storing leader while it gathers their records.
+        let boot_end = self.boot_time + runtime.environment.timing.get_round_timeout();
+        let is_paused = poll_pause(runtime, is_binding_round_complete)
+            || (!is_confirmed && !runtime.environment.poll_deadline(Timer::HealthReportDelay, boot_end));
         match self.phase {
             _ if is_paused => self.phase = Phase::AwaitingRound,
             Phase::Sampled(cycle) if cycle == position.cycle => self.send_report(runtime),
