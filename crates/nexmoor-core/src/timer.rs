@@ -53,6 +53,10 @@ pub enum Timer {
     // A collecting site.
     /// A batch with pending records closes.
     BatchClose,
+    /// A leader that holds a batch for the proposer's request announces it again.
+    NoticeRenewal,
+    /// That batch closes without a request.
+    BatchRequestTimeout,
     /// The leader may report again that too few sites can store its batch.
     SuspectReport,
     /// A full poll starts to poll the unheard devices.
@@ -87,6 +91,8 @@ pub enum Timer {
     DisabledRegionCarry,
     /// A round stops waiting for announced batches.
     NoticeTimeout,
+    /// A proposer asks all members of its root to probe the suspects, and not only its first signers.
+    WitnessHedge,
     /// A full poll without a quorum counts as stalled.
     GatheringStall,
     /// A summary is late, compared with those of the other regions.

@@ -184,9 +184,7 @@ impl Deliveries {
             _ if self.is_retiring => true,
             Event::Claimed { .. } => entry.cycle != runtime.environment.get_cycle_position().cycle,
             Event::Missed { .. } => is_recovered,
-            Event::Offered => {
-                is_recovered || entry.cycle != runtime.environment.get_cycle_position().cycle
-            }
+            Event::Offered => is_recovered || entry.cycle != runtime.environment.get_cycle_position().cycle,
             _ => true,
         })
     }

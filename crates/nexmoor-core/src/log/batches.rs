@@ -218,7 +218,7 @@ impl Batches {
     /// Returns the table of `batch` from the `decided` one and the `delta` of its item.
     fn apply_delta(
         &self,
-        mesh: &Mesh,
+        runtime: &Runtime,
         decided: &Table,
         batch: &Batch,
         delta: &[u8],
@@ -229,8 +229,14 @@ impl Batches {
         }
         let parts = postcard::take_from_bytes::<Vec<ChunkId>>(delta).ok();
         let (ids, delta) = parts.filter(|(ids, _)| ids.len() <= MAX_BASE_COUNT).ok_or(Verdict::Garbled)?;
-        let chunks = ids.iter().map(|id| self.chunks.find_attested(*id).cloned()).collect::<Option<Vec<_>>>();
-        let table = build_base(mesh, batch.round, decided, &chunks.ok_or_else(lacking)?).apply_delta(delta);
+        let mut tables = self.certified.iter().map(|held| held.batch.table);
+        let previous = tables.find(|table| ids.first() == Some(&table.to_prefix()));
+        let start =
+            previous.and_then(|table| runtime.find_table(self.region, table)).map_or(decided, |table| table);
+        let chunk_ids = ids.iter().skip(previous.is_some().into());
+        let chunks = chunk_ids.map(|id| self.chunks.find_attested(*id).cloned()).collect::<Option<Vec<_>>>();
+        let table = build_base(&runtime.environment.mesh, batch.round, start, &chunks.ok_or_else(lacking)?)
+            .apply_delta(delta);
         table.filter(|table| table.get_digest() == batch.table).ok_or(Verdict::Garbled)
     }
 
@@ -251,7 +257,7 @@ impl Batches {
         };
         // A signer fails the link to a neighbor that sends it a wrong delta, so this member passes on only one that it has applied.
         let (apply_delta, is_unshared) =
-            (|| self.apply_delta(&environment.mesh, base, batch, delta), !is_for_every_member(delta));
+            (|| self.apply_delta(runtime, base, batch, delta), !is_for_every_member(delta));
         let (table, is_passed_on) = match runtime.find_table(self.region, batch.table) {
             Some(table) => (table.clone(), is_unshared && apply_delta().is_ok()),
             None => match apply_delta() {
@@ -319,19 +325,26 @@ impl Batches {
 
     /// Returns the certified batch with `digest` and its delta.
     pub fn find_item(&self, runtime: &Runtime, digest: Digest) -> Option<Item> {
-        build_item(runtime, self.find_batch(&runtime.environment.mesh, digest)?, &[])
+        build_item(runtime, self.find_batch(&runtime.environment.mesh, digest)?, None, &[])
     }
 }
 
-/// Returns `batch`, which is for the next round and whose table is stored, with its delta for a member that holds `chunks`.
+/// Returns `batch`, which is for the next round and whose table is stored, with its delta for a member that holds `chunks`, and
+/// the table of any `previous` batch of that round.
 pub(super) fn build_item(
     runtime: &Runtime,
     batch: &Certified<Batch>,
+    previous: Option<Digest>,
     chunks: &[Arc<AttestedChunk>],
 ) -> Option<Item> {
-    let base =
-        build_base(&runtime.environment.mesh, batch.round, runtime.find_decided_table(batch.region)?, chunks);
-    let mut delta = encode_value(&Vec::from_iter(chunks.iter().map(|chunk| chunk.get_id())));
+    let start = match previous {
+        Some(table) => runtime.find_table(batch.region, table)?,
+        None => runtime.find_decided_table(batch.region)?,
+    };
+    let base = build_base(&runtime.environment.mesh, batch.round, start, chunks);
+    let ids =
+        previous.map(|table| table.to_prefix()).into_iter().chain(chunks.iter().map(|chunk| chunk.get_id()));
+    let mut delta = encode_value(&Vec::from_iter(ids));
     delta.extend(runtime.find_table(batch.region, batch.table)?.encode_delta(&base));
     Some(Item::Batch(batch.to_certificate(), delta))
 }

@@ -20,10 +20,14 @@ use crate::log::find_expired_cycle;
 use crate::log::poll_times::polls_provisional;
 use crate::log::pool::VerifiedRecord;
 use crate::log::rank::{find_ended_cycle, find_full_poll_cycle, is_current_full_poll};
+use crate::pipeline::get_notice_lifetime;
 use crate::table::{Entry, Table, TableStore};
 use crate::timer::Timer;
 use crate::wire::{Batch, BatchHeader, ChunkId, ChunkSelection, NodeSet, Record, RequestBody, RoundTrigger};
 use crate::{Instant, NodeId, Round};
+
+/// The batches of a round that close without a proposer's request.
+const UNREQUESTED_BATCH_COUNT: usize = 3;
 
 /// A closed batch.
 pub(super) struct Draft {
@@ -55,7 +59,7 @@ pub(super) struct Progress {
     pub is_computing: bool,
     /// Whether the poll of the devices is finished or has been repeated.
     pub is_poll_repeated: bool,
-    /// Whether a long delta is on its way to the summarizing site. The next one would repeat it, and wait behind it.
+    /// Whether a long delta of the decided table is on its way. The next one would repeat it, and wait behind it.
     pub is_delivering: bool,
 }
 
@@ -75,6 +79,10 @@ struct Attempt {
     /// The trigger that the root has been told of since the latest batch, and whether it may wait for a batch of this leader.
     announced_trigger: RoundTrigger,
     is_awaited: bool,
+    /// The `time_ms` of the notice of `announced_trigger`, and when that was last sent.
+    notice_times: (u64, Instant),
+    /// Whether a proposer has asked for the announced batch.
+    is_requested: bool,
     /// The batches of [`Device::list_rivals`](super::context::Device::list_rivals) at the previous step.
     rivals: Vec<Batch>,
     /// The tables of this leader's batches, and the number of those, also of earlier boots.
@@ -300,9 +308,41 @@ impl Collector {
         }
     }
 
-    fn send_notice(&mut self, trigger: RoundTrigger, actions: &mut Actions) {
+    /// Lets the announced batch close, since a proposer waits for it.
+    pub fn handle_batch_request(&mut self) {
+        self.attempt.is_requested = true;
+    }
+
+    /// Returns whether the announced batch may close. While an outage holds up the round, batches would use up the signers' limit, and
+    /// leave none for the last devices to return. So the later ones wait until a proposer asks.
+    fn poll_batch_request(&self, context: &Context<'_>, actions: &mut Actions) -> bool {
+        let Attempt { batch_count, is_requested, announced_trigger, .. } = self.attempt;
+        let timeout = context.environment.timing.get_round_timeout();
+        batch_count < UNREQUESTED_BATCH_COUNT
+            || is_requested
+            || announced_trigger == RoundTrigger::None
+            || self.get_draft().is_none_or(|draft| {
+                draft.batch.header.depth == 0
+                    || actions.poll_deadline(Timer::BatchRequestTimeout, draft.close_time + timeout)
+            })
+    }
+
+    /// Keeps the notice of a batch that has yet to close from expiring.
+    fn renew_notice(&mut self, context: &Context<'_>, actions: &mut Actions) {
+        let (interval, (time_ms, sent)) =
+            (get_notice_lifetime(context.environment) / 2, &mut self.attempt.notice_times);
+        if actions.poll_deadline(Timer::NoticeRenewal, *sent + interval) {
+            *sent = context.environment.now;
+            actions.push(Action::SendNotice(self.attempt.announced_trigger, *time_ms));
+            actions.poll_deadline(Timer::NoticeRenewal, *sent + interval);
+        }
+    }
+
+    fn send_notice(&mut self, context: &Context<'_>, trigger: RoundTrigger, actions: &mut Actions) {
+        let time_ms = context.environment.get_mesh_time().as_millis() as u64;
+        self.attempt.notice_times = (time_ms, context.environment.now);
         (self.attempt.announced_trigger, self.attempt.is_awaited) = (trigger, trigger > RoundTrigger::None);
-        actions.push(Action::SendNotice(trigger));
+        actions.push(Action::SendNotice(trigger, time_ms));
     }
 
     /// Takes over the triggers of the certified batches, since the root sees only that of the batch that unites them.
@@ -344,7 +384,7 @@ impl Collector {
             triggers.add_request(Instant(0), if is_recovery { Request::RECOVERY } else { trigger.into() });
         } else if !is_best && triggers.pending.is_none() && self.attempt.is_awaited {
             // Pending records still get a batch, since the other leader may never offer its own.
-            self.send_notice(RoundTrigger::None, actions);
+            self.send_notice(context, RoundTrigger::None, actions);
         }
         Some(())
     }
@@ -446,13 +486,25 @@ impl Collector {
             trigger: attempt.triggers.highest,
         };
         let batch = Batch { round: attempt.round, region: context.region, table: table.get_digest(), header };
-        let (chunks, selection) =
+        let (mut chunks, mut selection) =
             if is_repeated { Default::default() } else { self.intake.pool.select_chunks() };
+        // A spare signer then fetches one table, and not every chunk that an earlier batch has applied.
+        let united = build_table(context, merged, [].into_iter())?;
+        let is_applied = |(_, chunk): &&(ChunkId, Chunk)| {
+            !merged.is_empty()
+                && chunk
+                    .list_records()
+                    .all(|record| !united.get_entry(mesh, record.node).admits_record(record))
+        };
+        let applied_count = chunks.iter().take_while(is_applied).count();
+        chunks.drain(..applied_count);
+        selection.drain(..applied_count);
         let merged = merged.iter().map(|(batch, _)| batch.table).collect();
         let draft =
             Draft { batch, merged, chunks, selection, unheard, is_repeated, close_time: environment.now };
         attempt.aggregator.handle_event(Event::Closed { draft, ends_gather });
         attempt.tables.insert(batch.table);
+        attempt.is_requested = false;
         (attempt.triggers.pending, attempt.batch_count) =
             (None, attempt.batch_count + usize::from(!is_repeated));
         (attempt.announced_trigger, attempt.is_awaited) =
@@ -502,9 +554,17 @@ impl Collector {
             .filter(|_| !is_held_back)?;
         // A client's batch closes at once.
         if self.attempt.announced_trigger < trigger && (is_recovery || trigger == RoundTrigger::Background) {
-            self.send_notice(trigger, actions);
+            self.send_notice(context, trigger, actions);
         }
-        Some(time).filter(|_| !progress.is_proposed && !progress.is_delivering)
+        let delivery_end =
+            self.get_draft().map(|draft| draft.close_time + context.environment.timing.get_local_timeout());
+        let is_delivering = progress.is_delivering
+            && delivery_end.is_some_and(|end| !actions.poll_deadline(Timer::BatchClose, end));
+        let is_ready = !is_delivering && self.poll_batch_request(context, actions);
+        if !is_ready && !progress.is_proposed && self.attempt.announced_trigger > RoundTrigger::None {
+            self.renew_notice(context, actions);
+        }
+        Some(time).filter(|_| is_ready && !progress.is_proposed)
     }
 
     /// Notes the shards that have answered the full poll.
@@ -533,7 +593,7 @@ impl Collector {
             self.intake.send_chunks(context, false, actions);
         }
         if *is_checked && *is_awaited && triggers.pending.is_none() && aggregator.get_draft().is_none() {
-            self.send_notice(RoundTrigger::None, actions);
+            self.send_notice(context, RoundTrigger::None, actions);
         }
     }
 }

@@ -99,7 +99,7 @@ pub(super) enum Action {
     SendReceipts(Vec<NodeId>, RequestBody),
     SendChunk(Arc<RecordChunk>),
     /// Tells the root of a coming batch, or with [`RoundTrigger::None`] that none comes.
-    SendNotice(RoundTrigger),
+    SendNotice(RoundTrigger, u64),
     /// Stores the table of the new draft.
     StartDraft(Table),
     ArmTimer(Timer, Instant),

@@ -36,6 +36,8 @@ pub(super) struct DraftSender {
     streamed: Vec<Arc<AttestedChunk>>,
     /// The certified draft for the followers, unless it is short enough for every member.
     offered: Option<Item>,
+    /// The table of this round's latest certified draft, the length of `streamed` then, and the first follower, which holds both.
+    previous_offer: Option<(Digest, usize, Option<NodeId>)>,
     /// The draft with its certificate and its delta.
     pub certified: Option<Item>,
     /// The member that has this round's latest offer.
@@ -63,7 +65,18 @@ impl DraftSender {
     pub fn new(region: ZoneId) -> Self {
         let (informed, followers, streamed, offered, certified, summarizer, next_report, forwarded) =
             Default::default();
-        Self { region, informed, followers, streamed, offered, certified, summarizer, next_report, forwarded }
+        Self {
+            region,
+            previous_offer: None,
+            informed,
+            followers,
+            streamed,
+            offered,
+            certified,
+            summarizer,
+            next_report,
+            forwarded,
+        }
     }
 
     /// Starts on the next round. The signers get the chunks of the pool again, since they keep a chunk for only two rounds.
@@ -113,7 +126,7 @@ impl DraftSender {
         let is_large =
             matches!(item, Item::ShardBatch { batch, .. } if batch.records.len() >= MIN_STREAMED_BYTES);
         if (is_large || runtime.environment.get_cycle_position().is_in_window)
-            && self.streamed.len() < MAX_BASE_COUNT
+            && self.streamed.len() + 1 < MAX_BASE_COUNT
         {
             self.streamed.push(chunk.clone());
             runtime.send_item(Audience::Committee, &self.followers, item);
@@ -144,10 +157,11 @@ impl DraftSender {
         }
     }
 
-    /// Returns whether the offer of a long delta has been neither confirmed nor repeated.
+    /// Returns whether the offer of a long delta for every member has been neither confirmed nor repeated.
     pub fn is_delivering(&self, runtime: &Runtime) -> bool {
         runtime.environment.mesh.get_region_shards(self.region).len() > 1
-            && matches!(self.offered.as_ref().or(self.certified.as_ref()), Some(Item::Batch(_, delta)) if delta.len() >= MIN_STREAMED_BYTES)
+            && self.offered.is_none()
+            && matches!(&self.certified, Some(Item::Batch(_, delta)) if delta.len() >= MIN_STREAMED_BYTES)
             && runtime
                 .rpc
                 .find_call(Topic::Offer(self.region))
@@ -234,11 +248,14 @@ impl DraftSender {
                 &draft.batch,
                 || draft.build_request(),
             )?;
-            self.certified = Some(build_item(runtime, &batch, &[])?);
+            self.certified = Some(build_item(runtime, &batch, None, &[])?);
             let is_long =
                 matches!(&self.certified, Some(Item::Batch(_, delta)) if !is_for_every_member(delta));
-            self.offered =
-                build_item(runtime, &batch, &self.streamed).filter(|_| is_long && !self.followers.is_empty());
+            let offer = (batch.table, self.streamed.len(), self.followers.first().copied());
+            let previous = self.previous_offer.replace(offer).filter(|(.., follower)| *follower == offer.2);
+            let chunks = &self.streamed[previous.map_or(0, |(_, streamed_count, _)| streamed_count)..];
+            self.offered = build_item(runtime, &batch, previous.map(|(table, ..)| table), chunks)
+                .filter(|_| is_long && !self.followers.is_empty());
             collector.handle_certificate();
         }
         let (batch, timing, previous) =

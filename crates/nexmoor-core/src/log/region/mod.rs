@@ -68,6 +68,8 @@ pub(crate) struct RegionLeader {
     takeover_time: Option<Instant>,
     /// When the shards that a closed full poll lacks were last asked again.
     repetition_time: Instant,
+    /// The latest notice of this round, and the proposer that it was last sent to.
+    notice: Option<(Notice, Option<NodeId>)>,
 }
 
 impl RegionLeader {
@@ -81,6 +83,7 @@ impl RegionLeader {
             was_first: false,
             takeover_time: None,
             repetition_time: Instant(0),
+            notice: None,
         }
     }
 
@@ -129,13 +132,10 @@ impl RegionLeader {
                 runtime.send_reply(runtime.environment.node, &item);
                 self.sender.send_operand(runtime, &item);
             }
-            Action::SendNotice(trigger) => {
-                let time_ms = runtime.environment.get_mesh_time().as_millis() as u64;
-                let request = runtime.sign_request(
-                    Digest::default(),
-                    RequestBody::Notice(Notice { region: self.region, time_ms, trigger }),
-                );
-                runtime.send_item(Audience::Any, &runtime.get_configuration().list_proposers(), &request);
+            Action::SendNotice(trigger, time_ms) => {
+                self.notice = Some((Notice { region: self.region, time_ms, trigger }, None));
+                self.send_notice(runtime);
+                self.notice.take_if(|_| trigger == RoundTrigger::None);
             }
             Action::StartDraft(table) => self
                 .collector
@@ -144,6 +144,17 @@ impl RegionLeader {
                 .for_each(|draft| self.sender.start_draft(runtime, draft, &table)),
             Action::ArmTimer(timer, time) => _ = runtime.environment.poll_deadline(timer, time),
         }
+    }
+
+    /// Sends the latest notice to the first reachable proposer, unless that has it. An outage may have hidden that proposer.
+    fn send_notice(&mut self, runtime: &mut Runtime) -> Option<()> {
+        let (notice, recipient) = self.notice.as_mut()?;
+        let proposer = runtime.select_leader(&runtime.get_configuration().list_proposers());
+        if core::mem::replace(recipient, proposer) != proposer {
+            let request = runtime.sign_request(Digest::default(), RequestBody::Notice(*notice));
+            runtime.send_item(Audience::Any, proposer.as_slice(), &request);
+        }
+        Some(())
     }
 
     /// Measures the way of the farthest record, once in each round and cycle.
@@ -162,6 +173,7 @@ impl RegionLeader {
         let round = runtime.get_next_round();
         let batch_count = (self.collector.get_round() != round).then(|| {
             self.sender.start_round();
+            self.notice = None;
             runtime.get_member_state().tables.count_tables(self.region, round, runtime.environment.node)
         });
         self.run_collector(runtime, batches, |collector, context, _| {
@@ -259,6 +271,11 @@ impl RegionLeader {
             self.adopt_shard_batches(runtime, batches);
         }
         has_poll
+    }
+
+    /// Lets the announced batch close, since a proposer waits for it.
+    pub fn handle_batch_request(&mut self) {
+        self.collector.handle_batch_request();
     }
 
     /// Asks for a round that runs every stage again.
@@ -361,5 +378,8 @@ impl RegionLeader {
             collector.advance_batch(context, progress, actions)
         });
         self.sender.advance_draft(runtime, &mut self.collector);
+        if !is_proposed {
+            self.send_notice(runtime);
+        }
     }
 }

@@ -55,6 +55,8 @@ pub(super) struct Drafter {
     pub gathering: Gathering,
     /// The prefixes of the summaries that the other signers have been sent.
     forwarded: Vec<[u8; 4]>,
+    /// By leader: the arrival of the latest notice whose batch has been requested.
+    answered_notices: BTreeMap<NodeId, Instant>,
     /// The proposal that is being endorsed, and the request for that.
     draft: Option<(Endorsement, RequestBody)>,
     /// If the first signers endorse `draft` without a request: how long its summaries may still be on their way to them.
@@ -163,10 +165,29 @@ impl Drafter {
                     let heartbeat = runtime.sign_request(Digest::default(), RequestBody::Heartbeat { round });
                     runtime.send_item(Audience::Each, &configuration.list_proposers(), &heartbeat);
                 }
+                Action::RequestBatches => self.request_batches(runtime, summaries),
                 Action::Propose => return Some(selected),
             }
         }
         None
+    }
+
+    /// Answers each notice and each renewal once. A leader closes its first batches of a round without that.
+    fn request_batches(&mut self, runtime: &mut Runtime, summaries: &Summaries) {
+        let has_batch = |region| {
+            summaries
+                .list_summaries()
+                .any(|held| held.summary.region == region && held.summary.batch.is_some())
+        };
+        for held in
+            summaries.list_notices().filter(|held| !held.is_fulfilled && has_batch(held.notice.region))
+        {
+            if self.answered_notices.insert(held.leader, held.renewal_time) != Some(held.renewal_time) {
+                let body = RequestBody::Heartbeat { round: runtime.get_next_round() };
+                let request = runtime.sign_request(Digest::default(), body);
+                runtime.send_item(Audience::Any, &[held.leader], &request);
+            }
+        }
     }
 
     /// Returns whether `proposal` has waited long enough for the devices that it lists as missing or suspends.

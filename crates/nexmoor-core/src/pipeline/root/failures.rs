@@ -110,6 +110,8 @@ pub(crate) struct EvictionMonitor {
     probe_times: BTreeMap<NodeId, Option<Instant>>,
     /// The latest report of each root member for the next round.
     reports: BTreeMap<NodeId, Arc<Signed<FailureReport>>>,
+    /// Since when this device has asked for reports.
+    witness_time: Option<Instant>,
     findings: Findings,
     /// Whether a round on the latest membership and on `findings` would replace a member.
     is_replaceable: bool,
@@ -211,25 +213,56 @@ impl EvictionMonitor {
     }
 
     /// Asks the other members of `root` to probe the devices that have missed a probe of this one.
-    fn request_reports(&mut self, runtime: &mut Runtime, root: &Committee) {
-        let (round, node, suspects) =
-            (runtime.get_next_round(), runtime.environment.node, self.prober.list_suspects(runtime));
+    ///
+    /// In a mesh with collecting sites, the replies to all witnesses can jam a region that is only slow. There only a proposer that
+    /// `is_leading` asks, at first just enough members, and for a reachable device only after all of its own probes.
+    fn request_reports(&mut self, runtime: &mut Runtime, root: &Committee, is_leading: bool) {
+        let (round, node, unresponsive) =
+            (runtime.get_next_round(), runtime.environment.node, self.prober.list_silent());
+        let is_sharded = runtime.environment.mesh.has_collecting_sites();
+        let is_due = |node: &NodeId| {
+            !is_sharded
+                || is_leading
+                    && (unresponsive.contains(*node)
+                        || !runtime.transport.is_reachable(&runtime.environment, *node))
+        };
+        let suspects = NodeSet::from_iter(self.prober.list_suspects(runtime).iter().filter(is_due));
         self.reports.retain(|_, signed| signed.content.round == round);
         if suspects.is_empty() || self.prober.is_paused {
+            self.witness_time = None;
             return;
         }
-        let unresponsive = self.prober.list_silent();
+        let spare_time = *self.witness_time.get_or_insert(runtime.environment.now)
+            + runtime.environment.timing.get_round_timeout();
+        let is_certified = || {
+            find_unresponsive(
+                &runtime.environment.mesh,
+                root,
+                round,
+                &Vec::from_iter(self.reports.values().cloned()),
+            ) == suspects
+        };
+        let witnesses = match is_sharded
+            && (is_certified() || !runtime.environment.poll_deadline(Timer::WitnessHedge, spare_time))
+        {
+            true => {
+                let mut threshold = Threshold::for_root_value(&runtime.environment.mesh, root);
+                threshold.members.retain(|member| !suspects.contains(*member));
+                runtime.list_first_signers(&threshold, node)
+            }
+            false => root.members.clone(),
+        };
         if self.reports.get(&node).is_none_or(|signed| signed.content.unresponsive != unresponsive) {
             self.reports.insert(node, sign_report(runtime, unresponsive));
         }
         let response_time = runtime.environment.timing.get_local_timeout();
         let call = runtime.publish_request(
             Topic::Suspects,
-            Digest::compute("suspects", &(round, &suspects)),
+            Digest::compute("suspects", &(round, &suspects, &witnesses)),
             || RequestBody::Suspects { round, nodes: suspects.clone() },
             |item| OutboundRequest {
                 policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
-                ..OutboundRequest::new(Audience::Each, root.members.clone(), item)
+                ..OutboundRequest::new(Audience::Each, witnesses, item)
             },
         );
         let is_answered = |member: &NodeId| {
@@ -316,7 +349,7 @@ impl EvictionMonitor {
 
     /// Probes the members that the latest full poll has missed, the site members of the `stalled_regions` and of the reported ones, the absent
     /// devices that would replace them, and the planned members that would return. The first reachable member of each root does so, since either root may be unable to sign.
-    pub fn advance_detection(&mut self, runtime: &mut Runtime, stalled_regions: &[ZoneId]) {
+    pub fn advance_detection(&mut self, runtime: &mut Runtime, stalled_regions: &[ZoneId], is_leading: bool) {
         let (mesh, configuration, previous) = (
             runtime.environment.mesh.clone(),
             runtime.get_configuration(),
@@ -365,7 +398,7 @@ impl EvictionMonitor {
         let suspects = unheard.filter(is_suspect).chain(stalled).collect();
         self.prober.is_paused = regions.is_empty() && !runtime.needs_full_poll() && poll_pause(runtime);
         let has_results = self.prober.poll_probes(runtime, ProbeTarget::AbsentMembers, &suspects, usize::MAX);
-        self.request_reports(runtime, root);
+        self.request_reports(runtime, root, is_leading);
 
         let (round, silent) = (runtime.get_next_round(), self.prober.list_suspects(runtime));
         let certified =

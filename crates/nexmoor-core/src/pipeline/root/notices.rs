@@ -14,7 +14,7 @@ use crate::{Instant, NodeId, ZoneId};
 pub(super) const RESTART_SPREAD: Duration = Duration::from_secs(1);
 
 /// Returns how long a round waits for an announced batch. A further round would take about as long.
-pub(super) fn get_notice_lifetime(environment: &Environment) -> Duration {
+pub(crate) fn get_notice_lifetime(environment: &Environment) -> Duration {
     let timing = environment.timing;
     (timing.get_round_time() + timing.get_timeout(0) * 2).min(timing.get_round_timeout() / 2)
 }
@@ -24,6 +24,8 @@ pub(super) struct HeldNotice {
     pub leader: NodeId,
     /// When it arrived, or the latest decision if that is later, since the leader builds on that.
     pub start: Instant,
+    /// When its leader has last renewed it, or else `start`.
+    pub renewal_time: Instant,
     /// Whether a summary of the announced batch, or of a later one, has arrived.
     pub is_fulfilled: bool,
 }
@@ -52,10 +54,12 @@ impl Notices {
                     || notice.trigger == RoundTrigger::None
                     || notice.trigger >= held.notice.trigger)
         };
-        if self.0.get(&key).is_none_or(is_replaced) {
+        if let Some(held) = self.0.get_mut(&key).filter(|held| held.notice == notice) {
+            held.renewal_time = now;
+        } else if self.0.get(&key).is_none_or(is_replaced) {
             let is_fulfilled = notice.trigger == RoundTrigger::None
                 || summaries.any(|summary| fulfills_notice(summary, &notice));
-            self.0.insert(key, HeldNotice { notice, leader, start: now, is_fulfilled });
+            self.0.insert(key, HeldNotice { notice, leader, start: now, renewal_time: now, is_fulfilled });
         }
     }
 
@@ -76,7 +80,9 @@ impl Notices {
                 && is_current(held)
                 && summary.is_some_and(|summary| !fulfills_notice(summary, &held.notice))
         });
-        self.0.values_mut().for_each(|held| (held.start, held.is_fulfilled) = (now, false));
+        self.0
+            .values_mut()
+            .for_each(|held| (held.start, held.renewal_time, held.is_fulfilled) = (now, now, false));
     }
 
     pub fn list_notices(&self) -> impl Iterator<Item = &HeldNotice> {

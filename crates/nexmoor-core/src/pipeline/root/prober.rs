@@ -1,6 +1,7 @@
 //! Finds out which of a changing set of devices answer this device's probes.
 
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::rpc::{OutboundRequest, ProbeTarget, RetryPolicy, Topic};
@@ -14,6 +15,9 @@ use crate::{Instant, NodeId, Round};
 const PROBE_TIMEOUT_COUNT: u32 = 3;
 /// The most devices that one probe adds to the pending ones.
 pub(super) const MAX_ADDED_COUNT: usize = 64;
+/// The most devices that are still probed although they are both unresponsive and unreachable. All of them would answer at once
+/// when a partition ends, and one answer suffices to withdraw the reports of its links.
+const MAX_CUT_OFF_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Prober {
@@ -21,6 +25,8 @@ pub(super) struct Prober {
     probe: (u64, u32),
     /// The unanswered probes of each device. The count outlives rounds and cycles, which may be shorter than a timeout.
     pending: BTreeMap<NodeId, u32>,
+    /// Those of `pending` beyond [`MAX_CUT_OFF_COUNT`].
+    unprobed: BTreeSet<NodeId>,
     responsive: BTreeSet<NodeId>,
     /// The full poll and the cycle in which `responsive` was last cleared, and the time.
     last_reset: ((Round, u64), Instant),
@@ -73,7 +79,11 @@ impl Prober {
         {
             (self.last_reset, self.responsive) = ((interval, now), BTreeSet::new());
         }
-        self.pending.retain(|node, _| suspects.contains(*node));
+        let has_returned = |node: &NodeId| {
+            self.unprobed.contains(node) && runtime.transport.is_reachable(environment, *node)
+        };
+        self.pending.retain(|node, _| suspects.contains(*node) && !has_returned(node));
+        self.unprobed.retain(|node| self.pending.contains_key(node));
         self.follow_probe(runtime, target);
         // A new probe restarts the timeout, so it waits while a device may still answer the current one's first.
         if self.responsive.len() < max_responsive_count
@@ -99,6 +109,13 @@ impl Prober {
         if self.pending.is_empty() || self.is_paused {
             return;
         }
+        let is_cut_off = |node: &NodeId| {
+            !self.unprobed.contains(node) && !runtime.transport.is_reachable(&runtime.environment, *node)
+        };
+        self.unprobed
+            .extend(Vec::from_iter(self.list_silent().iter().filter(is_cut_off).skip(MAX_CUT_OFF_COUNT)));
+        let probed =
+            Vec::from_iter(self.pending.keys().copied().filter(|node| !self.unprobed.contains(node)));
         // Only the probes of devices that already count as unresponsive back off.
         let call = runtime.publish_request(
             Topic::Probe(target),
@@ -106,19 +123,19 @@ impl Prober {
             || RequestBody::Probe,
             |item| OutboundRequest {
                 policy: RetryPolicy { prompt_timeout_count: PROBE_TIMEOUT_COUNT, ..RetryPolicy::DEFAULT },
-                ..OutboundRequest::new(Audience::Each, self.pending.keys().copied().collect(), item)
+                ..OutboundRequest::new(Audience::Each, probed.clone(), item)
             },
         );
         let timeout_count = call.get_timeout_count();
         let added_count = timeout_count.saturating_sub(core::mem::replace(&mut self.probe.1, timeout_count));
         self.pending.retain(|node, count| {
             *count = count.saturating_add(added_count);
-            let is_pending = call.get_pending_recipients().contains(node);
+            let is_pending = call.get_pending_recipients().contains(node) || self.unprobed.contains(node);
             self.responsive.extend((!is_pending).then_some(*node));
             is_pending
         });
         for node in call.get_pending_recipients().to_vec() {
-            if !self.pending.contains_key(&node) {
+            if !probed.contains(&node) {
                 call.remove_recipient(node);
             }
         }

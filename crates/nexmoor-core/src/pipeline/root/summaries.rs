@@ -82,7 +82,7 @@ pub(crate) fn is_reusable(runtime: &Runtime, summary: &Summary, is_full_poll: bo
 
 /// Returns when the batch of `held` is no longer expected.
 pub(super) fn get_notice_expiry(environment: &Environment, held: &HeldNotice) -> Instant {
-    held.start + get_notice_lifetime(environment)
+    held.renewal_time + get_notice_lifetime(environment)
 }
 
 impl Summaries {

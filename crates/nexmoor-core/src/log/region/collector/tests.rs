@@ -149,7 +149,7 @@ fn a_straggler_is_announced_and_waits_for_the_certificate_of_the_previous_batch(
     fixture.poll_table(23).unwrap();
     fixture.send_record(create_record(NodeId(4), 2, 19));
     let actions = fixture.advance_to(25);
-    assert!(matches!(actions[..], [Action::SendNotice(RoundTrigger::Urgent)]));
+    assert!(matches!(actions[..], [Action::SendNotice(RoundTrigger::Urgent, _)]));
     fixture.collector.handle_certificate();
     assert_eq!(fixture.poll_table(25).as_ref().map(list_sequences), Some([2; 5].into()));
 }
