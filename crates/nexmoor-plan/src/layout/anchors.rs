@@ -24,6 +24,10 @@ const COUNCIL_CANDIDATE_COUNT: usize = 250;
 const COLLECTING_SITE_PULL: f64 = 0.6;
 const FIRST_SITE_PULL: f64 = 0.6;
 const SECOND_SITE_PULL: f64 = 0.7;
+/// The weight of the mean delay of a shard's records, which together are ten times as long as its batches.
+const MEAN_DELAY_WEIGHT: f64 = 3.0;
+/// The hops that a collecting anchor pays if one of its links carries all records.
+const BUSIEST_LINK_HOPS: f64 = 8.0;
 /// The weight of the delay from the root to the council's quorum.
 const COUNCIL_WEIGHT: f64 = 1.5;
 /// An anchor pays [`PENALTY_PER_HOP`] for each hop by which it is nearer than this to an earlier one.
@@ -126,15 +130,39 @@ impl AnchorSearch<'_> {
             .unwrap_or_default()
     }
 
-    /// Returns the anchor of the site that receives from all of `zone`, and sends to `parent`.
-    fn select_center(&mut self, zone: ZoneId, parent: NodeId, parent_weight: f64) -> NodeId {
-        let eccentricities = estimate_eccentricities(self.mesh, zone);
+    /// Returns the anchor of the first site of `region`, which sends to the `root`.
+    fn select_first_anchor(&mut self, region: ZoneId, root: NodeId) -> NodeId {
+        let eccentricities = estimate_eccentricities(self.mesh, region);
         let candidates = eccentricities.keys().copied().collect();
-        let delays = compute_delays(self.mesh, parent, &candidates);
-        let add_parent = |(node, eccentricity): (NodeId, u64)| {
-            (node, eccentricity as f64 + parent_weight * delays[&node] as f64)
+        let delays = compute_delays(self.mesh, root, &candidates);
+        let add_root = |(node, eccentricity): (NodeId, u64)| {
+            (node, eccentricity as f64 + FIRST_SITE_PULL * delays[&node] as f64)
         };
-        self.select_anchor(eccentricities.into_iter().map(add_parent)).unwrap_or_default()
+        self.select_anchor(eccentricities.into_iter().map(add_root)).unwrap_or_default()
+    }
+
+    /// Returns the anchor of the collecting site of `shard`, which sends to `parent`. It is a device of that shard, since the
+    /// signed records would jam the few links to another.
+    fn select_collecting_anchor(&mut self, shard: ZoneId, parent: NodeId) -> NodeId {
+        let (mesh, hop_us) = (self.mesh, self.hop_us);
+        let nodes = BTreeSet::from_iter(mesh.get_zone_nodes(shard).iter().copied());
+        let to_parent = compute_delays(mesh, parent, &nodes);
+        let compute_cost = |anchor: &NodeId| {
+            let mut search = PathSearch::from_source(mesh, *anchor);
+            let reached = search.by_ref().filter(|(node, _)| nodes.contains(node)).take(nodes.len());
+            let (sources, delays): (Vec<NodeId>, Vec<u64>) = reached.unzip();
+            let mut record_counts = BTreeMap::<NodeId, usize>::new();
+            for relay in sources.iter().filter_map(|source| search.trace_path(*source).get(1).copied()) {
+                *record_counts.entry(relay).or_default() += 1;
+            }
+            let busiest_count = record_counts.into_values().max().unwrap_or(0);
+            let cost = delays.last().copied().unwrap_or(0) as f64
+                + MEAN_DELAY_WEIGHT * delays.iter().sum::<u64>() as f64 / nodes.len() as f64
+                + BUSIEST_LINK_HOPS * hop_us * busiest_count as f64 / nodes.len() as f64
+                + COLLECTING_SITE_PULL * to_parent[anchor] as f64;
+            (*anchor, cost)
+        };
+        self.select_anchor(nodes.iter().map(compute_cost)).unwrap_or_default()
     }
 
     /// Returns the anchor of a region's second site, on the way from its `first` to the `root`, but in another farm.
@@ -161,12 +189,12 @@ pub(super) fn choose_anchors(mesh: &Mesh, hop_us: f64) -> BTreeMap<ZoneId, Vec<N
     let root = search.select_root();
     let mut anchors = BTreeMap::from([(ZoneId::ROOT, vec![root])]);
     for &region in mesh.get_regions().iter().filter(|region| **region != ZoneId::ROOT) {
-        let first = search.select_center(region, root, FIRST_SITE_PULL);
+        let first = search.select_first_anchor(region, root);
         anchors.insert(region, [first].into_iter().chain(search.select_second_anchor(first, root)).collect());
     }
     for &shard in mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none()) {
         let parent = anchors[&mesh.get_shard_region(shard)][0];
-        anchors.insert(shard, vec![search.select_center(shard, parent, COLLECTING_SITE_PULL)]);
+        anchors.insert(shard, vec![search.select_collecting_anchor(shard, parent)]);
     }
     anchors
 }
