@@ -59,6 +59,8 @@ pub enum Timer {
     BatchRequestTimeout,
     /// The leader may report again that too few sites can store its batch.
     SuspectReport,
+    /// A storing leader sends its followers a preview without the early batches that it lacks.
+    TablePreview,
     /// A full poll starts to poll the unheard devices.
     FullPollStart,
     /// A full poll may close.

@@ -316,9 +316,10 @@ impl LinkState {
         {
             self.update_own_report(environment);
         }
-        // A degraded device gathers its neighbors' reports, and returns the proof to each.
+        // A degraded device gathers its neighbors' reports, and returns the proof to each. A corrupt one would take its links for
+        // failed, and keep the record that proves its fault.
         for index in 0..environment.mesh.get_peers(environment.node).len() as u8 {
-            if degraded >> index & 1 == 1 {
+            if (degraded & !failed) >> index & 1 == 1 {
                 self.pass_report_back(environment, environment.node, &[index]);
             }
             self.report_degraded(environment, environment.node, &[index]);

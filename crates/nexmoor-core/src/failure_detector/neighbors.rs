@@ -184,14 +184,16 @@ impl Neighbors {
         self.0.iter().rfold(0, |mask, neighbor| mask << 1 | u16::from(predicate(neighbor)))
     }
 
-    /// Returns a bit for each neighbor that is unstable, slow or demoted. If no link works well, the cause is this device or
-    /// the whole radio, and only the demoted ones count.
+    /// Returns a bit for each neighbor that is unstable, slow, demoted or corrupt. Two reports then depose a corrupt leader, long
+    /// before all of its links are known to have failed. If no link works well, the cause is this device or the whole radio, and
+    /// only the demoted and the corrupt ones count.
     pub fn compute_degraded_mask(&self) -> u16 {
         let degraded = self.compute_mask(|neighbor| {
             neighbor.unstable_end.is_some() || (neighbor.has_slow_link && neighbor.has_late_echo)
         });
         let has_good_link = self.compute_mask(|neighbor| !neighbor.is_failed()) & !degraded != 0;
-        self.compute_mask(|neighbor| neighbor.is_demoted) | if has_good_link { degraded } else { 0 }
+        self.compute_mask(|neighbor| neighbor.is_demoted || neighbor.has_wrong_answer)
+            | if has_good_link { degraded } else { 0 }
     }
 
     /// Returns a bit for each poor link. If no link works well, the cause is this device or the whole radio, and no detour helps.

@@ -7,6 +7,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::chunks::{AttestedChunk, ChunkStore};
+use super::previews::{PreviewStore, apply_deltas, compute_preview_id, encode_preview, split_delta};
 use super::references::Reference;
 use super::time_checks::{build_batch_clock, is_batch_signable};
 use crate::clock::{poll_time_check, refuse_time};
@@ -24,19 +25,10 @@ use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// A longer delta goes only to the summarizing members. The others fetch the decided one after the round.
 const MAX_PUSHED_DELTA_BYTES: usize = 200;
-/// The most shard batches on which a delta builds.
-pub(super) const MAX_BASE_COUNT: usize = 64;
 
 /// Returns whether the leader sends the `delta` of an [`Item::Batch`] to every member.
 pub(super) fn is_for_every_member(delta: &[u8]) -> bool {
     delta.len() <= MAX_PUSHED_DELTA_BYTES && delta.first().is_none_or(|base_count| *base_count == 0)
-}
-
-/// Returns the table on which a delta of `round` builds: `decided`, with the records of each of `chunks` in turn.
-fn build_base(mesh: &Mesh, round: Round, decided: &Table, chunks: &[Arc<AttestedChunk>]) -> Table {
-    chunks
-        .iter()
-        .fold(decided.clone(), |table, chunk| table.apply_records(mesh, round, None, &chunk.batch.records))
 }
 
 /// Returns the table of `round` that takes the later entries of `others`, which follow from `base`, and then applies `records`.
@@ -79,12 +71,14 @@ pub(crate) struct Batches {
     region: ZoneId,
     round: Round,
     chunks: ChunkStore,
+    previews: PreviewStore,
     certified: Vec<HeldBatch>,
 }
 
 impl Batches {
     pub fn new(region: ZoneId) -> Self {
-        Self { region, round: Round(0), chunks: ChunkStore::default(), certified: Vec::new() }
+        let (chunks, previews, certified) = Default::default();
+        Self { region, round: Round(0), chunks, previews, certified }
     }
 
     /// Drops the state of decided rounds, and expired batches. A chunk stays for one more, since its batch may have missed its round.
@@ -92,7 +86,7 @@ impl Batches {
         if self.round != runtime.get_next_round() {
             self.round = runtime.get_next_round();
             self.chunks.start_round(self.round);
-            self.certified.clear();
+            (self.previews, self.certified) = Default::default();
         }
         self.certified.retain(|held| find_expired_cycle(&runtime.environment, held.arrival).is_none());
     }
@@ -112,6 +106,23 @@ impl Batches {
             true => self.chunks.insert_signed(&runtime.environment, (self.region, leader), chunk),
             false => Verdict::Done,
         }
+    }
+
+    /// Stores a preview of the next batch of `leader`.
+    pub fn handle_preview(
+        &mut self,
+        runtime: &Runtime,
+        leader: NodeId,
+        round: Round,
+        delta: &[u8],
+    ) -> Verdict {
+        let configuration = runtime.get_configuration();
+        if round == self.round
+            && configuration.get_sites(&runtime.environment.mesh, self.region).contains(leader)
+        {
+            self.previews.insert_preview(leader, delta);
+        }
+        if round > self.round { Verdict::Deferred } else { Verdict::Done }
     }
 
     /// Stores a batch of one of the region's shards, from a member of its collecting site or of a storing site.
@@ -227,16 +238,16 @@ impl Batches {
         if delta.is_empty() {
             return Err(lacking());
         }
-        let parts = postcard::take_from_bytes::<Vec<ChunkId>>(delta).ok();
-        let (ids, delta) = parts.filter(|(ids, _)| ids.len() <= MAX_BASE_COUNT).ok_or(Verdict::Garbled)?;
+        let (ids, delta) = split_delta(delta).ok_or(Verdict::Garbled)?;
         let mut tables = self.certified.iter().map(|held| held.batch.table);
-        let previous = tables.find(|table| ids.first() == Some(&table.to_prefix()));
-        let start =
-            previous.and_then(|table| runtime.find_table(self.region, table)).map_or(decided, |table| table);
-        let chunk_ids = ids.iter().skip(previous.is_some().into());
-        let chunks = chunk_ids.map(|id| self.chunks.find_attested(*id).cloned()).collect::<Option<Vec<_>>>();
-        let table = build_base(&runtime.environment.mesh, batch.round, start, &chunks.ok_or_else(lacking)?)
-            .apply_delta(delta);
+        let previous = tables.find(|table| ids == [table.to_prefix()]);
+        let table = match previous.and_then(|table| runtime.find_table(self.region, table)) {
+            Some(previous) => previous.apply_delta(delta),
+            None => {
+                let previews = self.previews.find_previews(batch.header.leader, &ids).ok_or_else(lacking)?;
+                apply_deltas(decided, previews.into_iter().chain([delta]))
+            }
+        };
         table.filter(|table| table.get_digest() == batch.table).ok_or(Verdict::Garbled)
     }
 
@@ -329,22 +340,22 @@ impl Batches {
     }
 }
 
-/// Returns `batch`, which is for the next round and whose table is stored, with its delta for a member that holds `chunks`, and
-/// the table of any `previous` batch of that round.
+/// Returns `batch`, which is for the next round and whose table is stored, with its delta for a member that holds the table of the
+/// `previous` batch of that round, or without one for a member that holds `previews`.
 pub(super) fn build_item(
     runtime: &Runtime,
     batch: &Certified<Batch>,
     previous: Option<Digest>,
-    chunks: &[Arc<AttestedChunk>],
+    previews: &[Vec<u8>],
 ) -> Option<Item> {
-    let start = match previous {
-        Some(table) => runtime.find_table(batch.region, table)?,
-        None => runtime.find_decided_table(batch.region)?,
+    let table = runtime.find_table(batch.region, batch.table)?;
+    let (ids, delta) = match previous {
+        Some(digest) => (Vec::from([digest.to_prefix()]), table.encode_delta(runtime.find_table(batch.region, digest)?)),
+        None => (
+            previews.iter().map(|delta| compute_preview_id(delta)).collect(),
+            encode_preview(table, runtime.find_decided_table(batch.region)?, previews)?,
+        ),
     };
-    let base = build_base(&runtime.environment.mesh, batch.round, start, chunks);
-    let ids =
-        previous.map(|table| table.to_prefix()).into_iter().chain(chunks.iter().map(|chunk| chunk.get_id()));
-    let mut delta = encode_value(&Vec::from_iter(ids));
-    delta.extend(runtime.find_table(batch.region, batch.table)?.encode_delta(&base));
+    let delta = [encode_value(&ids), delta].concat();
     Some(Item::Batch(batch.to_certificate(), delta))
 }

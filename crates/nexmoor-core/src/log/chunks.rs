@@ -56,8 +56,8 @@ impl AttestedChunk {
         self.digest.to_prefix()
     }
 
-    /// Returns the batch packed against `reference`. A storing member leads with it if it `is_offer`.
-    pub fn pack_batch(&self, mesh: &Mesh, reference: &Reference, is_offer: bool) -> Item {
+    /// Returns the batch packed against `reference`.
+    pub fn pack_batch(&self, mesh: &Mesh, reference: &Reference) -> Arc<PackedShardBatch> {
         let ShardBatch { header, records } = &*self.batch;
         let records = pack_records(
             records,
@@ -66,21 +66,14 @@ impl AttestedChunk {
             &reference.records,
         );
         let signatures = self.batch.to_certificate().signatures.clone();
-        Item::ShardBatch {
-            batch: Arc::new(PackedShardBatch {
-                header: header.clone(),
-                reference: reference.id,
-                records,
-                signatures,
-            }),
-            is_offer,
-        }
+        Arc::new(PackedShardBatch { header: header.clone(), reference: reference.id, records, signatures })
     }
 
-    /// Returns the batch packed against the decided `table`, if that is held.
+    /// Returns the batch packed against the decided `table`, if that is held. A storing member leads with it if it `is_offer`.
     pub fn build_item(&self, mesh: &Mesh, table: Option<&Table>, is_offer: bool) -> Item {
         let reference = table.map(|table| Reference::from_table(mesh, self.batch.header.shard, table));
-        self.pack_batch(mesh, &reference.unwrap_or_default(), is_offer)
+        let batch = self.pack_batch(mesh, &reference.unwrap_or_default());
+        Item::ShardBatch { batch, is_offer, needs_reply: is_offer }
     }
 }
 

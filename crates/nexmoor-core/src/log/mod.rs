@@ -10,6 +10,7 @@ mod expiry;
 mod input_timer;
 mod poll_times;
 mod pool;
+mod previews;
 mod rank;
 mod receipts;
 mod references;

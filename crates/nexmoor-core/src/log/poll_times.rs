@@ -110,6 +110,11 @@ impl PollTimes {
         self.earliest_end + (self.overdue_time - self.earliest_end) / 2
     }
 
+    /// Returns how long no record must have arrived before the poll is repeated. Further copies would only prolong a jam.
+    pub fn get_quiet_time(&self) -> Duration {
+        (self.overdue_time - self.earliest_end) / if self.has_window() { 1 } else { 2 }
+    }
+
     /// Returns whether the poll ends with an input window.
     pub fn has_window(&self) -> bool {
         self.silence_start != Instant::NEVER

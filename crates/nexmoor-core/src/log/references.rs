@@ -25,14 +25,18 @@ pub(crate) struct Reference {
     pub records: Vec<Record>,
 }
 
-/// Returns the record that repeats an entry. It leaves out the input's date, which a site may have corrected.
+/// Returns the record that repeats an entry. It leaves out the input's date, which a site may have corrected. Without an
+/// input it has only the boot, since the answers to the polls of a first start often miss their round.
 fn build_record(
     node: NodeId,
-    record_version: RecordVersion,
+    mut record_version: RecordVersion,
     mut input: Option<Input>,
-    accused: u16,
+    mut accused: u16,
 ) -> Record {
     input.iter_mut().for_each(|input| input.reading.submitted_s = 0);
+    if input.is_none() {
+        (record_version.sequence, accused) = (record_version.sequence.min(1), 0);
+    }
     Record { node, record_version, input, accused, is_input_current: true, ..Record::default() }
 }
 

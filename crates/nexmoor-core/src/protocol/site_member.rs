@@ -79,7 +79,7 @@ impl SiteMember {
         runtime: &mut Runtime,
         source: NodeId,
         packed: &Arc<PackedShardBatch>,
-        is_offer: bool,
+        [is_offer, needs_reply]: [bool; 2],
     ) -> Verdict {
         self.tables.is_urgent = true;
         let chunk = match self.batches.handle_shard_batch(runtime, source, packed) {
@@ -93,7 +93,9 @@ impl SiteMember {
                 .contains(runtime.environment.node)
         {
             self.leader.handle_shard_batch(runtime, &self.batches, &chunk, source);
-            runtime.send_late_confirmation(source, chunk.digest, ConfirmationStatus::Done);
+            if needs_reply || !self.leader.is_polling_shards() {
+                runtime.send_late_confirmation(source, chunk.digest, ConfirmationStatus::Done);
+            }
         }
         Verdict::Done
     }

@@ -56,6 +56,11 @@ impl Rpc {
         call
     }
 
+    /// Keeps the current value of `topic` published in this pass.
+    pub fn keep_topic(&mut self, topic: Topic) {
+        self.calls.entry(topic).and_modify(|call| call.is_published = true);
+    }
+
     pub fn get_call(&mut self, topic: Topic) -> Option<&mut Call> {
         self.calls.get_mut(&topic)
     }

@@ -43,8 +43,8 @@ pub(crate) enum Topic {
     SignBatch(ZoneId),
     Batch(ZoneId),
     Offer(ZoneId),
-    /// By its digest.
-    ShardBatch(Digest),
+    /// By its digest, and by whether it needs a confirmation.
+    ShardBatch(Digest, bool),
     Summarize(ZoneId),
     SignSummary(ZoneId),
     Summary(ZoneId),

@@ -28,6 +28,8 @@ const SECOND_SITE_PULL: f64 = 0.7;
 const MEAN_DELAY_WEIGHT: f64 = 3.0;
 /// The hops that a collecting anchor pays if one of its links carries all records.
 const BUSIEST_LINK_HOPS: f64 = 8.0;
+/// The hops that an anchor pays for each attempt that a frame on one of its links needs on average.
+const HOPS_PER_ATTEMPT: f64 = 20.0;
 /// The weight of the delay from the root to the council's quorum.
 const COUNCIL_WEIGHT: f64 = 1.5;
 /// An anchor pays [`PENALTY_PER_HOP`] for each hop by which it is nearer than this to an earlier one.
@@ -96,6 +98,15 @@ pub(super) fn compute_lacking_hops(mesh: &Mesh, node: NodeId) -> f64 {
     LACKING_MEMBER_HOPS * OTHER_MEMBER_COUNT.saturating_sub(count_connected_neighbors(mesh, node)) as f64
 }
 
+/// Returns the hops that an anchor at `node` pays for the loss of its links. A leader's frames and their acknowledgments
+/// occupy its radio for every attempt, and the collisions among its neighbors grow with the square of that time.
+fn compute_loss_hops(mesh: &Mesh, node: NodeId) -> f64 {
+    let neighbors = mesh.get_neighbors(node);
+    let losses = neighbors.iter().map(|neighbor| mesh.get_manifest().get_link(neighbor.link_index).loss);
+    let attempt_count: f64 = losses.map(|loss| libm::pow(1.0 - f64::from(loss).min(0.9), -2.0)).sum();
+    HOPS_PER_ATTEMPT * attempt_count / neighbors.len().max(1) as f64
+}
+
 struct AnchorSearch<'a> {
     mesh: &'a Mesh,
     hop_us: f64,
@@ -107,7 +118,9 @@ impl AnchorSearch<'_> {
     /// Returns the candidate with the least delay in microseconds and the least penalty, and penalizes its surroundings.
     fn select_anchor(&mut self, candidates: impl Iterator<Item = (NodeId, f64)>) -> Option<NodeId> {
         let compute_cost = |(node, delay_us): (NodeId, f64)| {
-            let hop_count = self.penalties[node.to_index()] + compute_lacking_hops(self.mesh, node);
+            let hop_count = self.penalties[node.to_index()]
+                + compute_lacking_hops(self.mesh, node)
+                + compute_loss_hops(self.mesh, node);
             ((delay_us + hop_count * self.hop_us) as u64, node)
         };
         let (_, anchor) = candidates.map(compute_cost).min()?;

@@ -584,6 +584,12 @@ impl Collector {
             aggregator::Action::Wait(cause, time) => actions.push(Action::ArmTimer(cause.get_timer(), time)),
             _ => {}
         }
+        let open =
+            self.attempt.full_poll.as_mut().filter(|poll| !poll.is_closed() && self.attempt.is_checked);
+        if open.is_some_and(|poll| poll.poll_preview(context, actions)) {
+            let table = build_table(context, &[], self.intake.pool.list_records());
+            actions.list.extend(table.map(Action::SendPreview));
+        }
         let Attempt { aggregator, full_poll, triggers, is_checked, is_awaited, .. } = &self.attempt;
         let is_batch_near = full_poll.is_some()
             || triggers.highest > RoundTrigger::Background

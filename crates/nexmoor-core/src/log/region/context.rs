@@ -100,6 +100,8 @@ pub(super) enum Action {
     SendChunk(Arc<RecordChunk>),
     /// Tells the root of a coming batch, or with [`RoundTrigger::None`] that none comes.
     SendNotice(RoundTrigger, u64),
+    /// Tells the followers of the table that the pool yields so far.
+    SendPreview(Table),
     /// Stores the table of the new draft.
     StartDraft(Table),
     ArmTimer(Timer, Instant),

@@ -1,7 +1,7 @@
 //! Has a leader's batch certified, and brings it to the site that summarizes it.
 //!
-//! In a region of several shards, the first signers of that site are the first leader's **followers**. They get the early and
-//! the large shard batches as those arrive, so only a short delta is on the round's path.
+//! In a region of several shards, the first signers of that site are the first leader's **followers**. They get
+//! [previews](crate::log::previews) while the leader waits for shards, so only a short delta is on the round's path.
 
 use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
@@ -10,10 +10,11 @@ use alloc::vec::Vec;
 use super::collector::{Collector, Draft};
 use crate::aggregator::State;
 use crate::crypto::Digest;
-use crate::log::batches::{MAX_BASE_COUNT, build_item, is_for_every_member};
-use crate::log::chunks::{AttestedChunk, Chunk};
+use crate::log::batches::{build_item, is_for_every_member};
+use crate::log::chunks::AttestedChunk;
 use crate::log::pool::RecordPool;
-use crate::manifest::Sites;
+use crate::log::previews::{MAX_PREVIEW_COUNT, encode_preview};
+use crate::manifest::{Medium, Sites};
 use crate::pipeline::has_quorum;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
@@ -23,29 +24,33 @@ use crate::transport::{Audience, get_confirmation_delay};
 use crate::wire::{Item, RequestBody, Statement, Threshold};
 use crate::{Instant, NodeId, ZoneId};
 
-/// After the window, a shorter shard batch reaches the followers only in the delta. Sending it would take about as long, and
-/// collide with the other shards' batches.
-const MIN_STREAMED_BYTES: usize = 600;
+/// A shorter preview would take about as long as it saves.
+const MIN_PREVIEW_BYTES: usize = 200;
+/// No further batch closes while a delta of this length is on its way.
+const MIN_LONG_DELTA_BYTES: usize = 600;
 
+#[derive(Default)]
 pub(super) struct DraftSender {
     region: ZoneId,
     /// The signers that have been sent the chunks of the pool.
     informed: Vec<NodeId>,
-    /// The followers, and the shard batches of this round that they have been sent.
+    /// The followers, and the previews of this round that they have been sent.
     followers: Vec<NodeId>,
-    streamed: Vec<Arc<AttestedChunk>>,
+    previews: Vec<Vec<u8>>,
     /// The certified draft for the followers, unless it is short enough for every member.
     offered: Option<Item>,
-    /// The table of this round's latest certified draft, the length of `streamed` then, and the first follower, which holds both.
-    previous_offer: Option<(Digest, usize, Option<NodeId>)>,
+    /// The table of this round's latest certified draft, and the first follower, which holds it.
+    previous_offer: Option<(Digest, Option<NodeId>)>,
     /// The draft with its certificate and its delta.
     pub certified: Option<Item>,
     /// The member that has this round's latest offer.
     summarizer: Option<NodeId>,
     /// The earliest time of the next report that the sites cannot store the draft.
     next_report: Instant,
-    /// The shard batches that the signers have been sent in this round.
+    /// The shard batches that have been queued for the signers in this round.
     forwarded: BTreeSet<Digest>,
+    /// Those of them that have yet to leave, and when the latest has arrived.
+    queued: (Vec<Item>, Instant),
 }
 
 /// Returns the members that may summarize a batch of `leader`, in the order in which they are asked. With `has_followers`, the
@@ -63,20 +68,7 @@ fn list_summarizers(sites: &Sites, leader: NodeId, has_followers: bool) -> Vec<N
 
 impl DraftSender {
     pub fn new(region: ZoneId) -> Self {
-        let (informed, followers, streamed, offered, certified, summarizer, next_report, forwarded) =
-            Default::default();
-        Self {
-            region,
-            previous_offer: None,
-            informed,
-            followers,
-            streamed,
-            offered,
-            certified,
-            summarizer,
-            next_report,
-            forwarded,
-        }
+        Self { region, ..Self::default() }
     }
 
     /// Starts on the next round. The signers get the chunks of the pool again, since they keep a chunk for only two rounds.
@@ -116,21 +108,38 @@ impl DraftSender {
             .for_each(|threshold| runtime.send_to_signers(&threshold, item));
     }
 
-    /// Sends `chunk` to the signers, and in the same multicast to the followers if it is early or large.
-    pub fn send_shard_batch(&mut self, runtime: &mut Runtime, chunk: &Arc<AttestedChunk>, item: &Item) {
+    /// Queues `chunk`, which is packed in `item` and has arrived at `now`, for the signers.
+    pub fn queue_shard_batch(&mut self, now: Instant, chunk: &AttestedChunk, item: Item) {
         // A collecting leader repeats its batch when the confirmation is late, which is when the radio is busiest.
-        if !self.forwarded.insert(chunk.digest) {
-            return;
+        if self.forwarded.insert(chunk.digest) {
+            self.queued.0.push(item);
+            self.queued.1 = now;
         }
-        self.send_operand(runtime, item);
-        let is_large =
-            matches!(item, Item::ShardBatch { batch, .. } if batch.records.len() >= MIN_STREAMED_BYTES);
-        if (is_large || runtime.environment.get_cycle_position().is_in_window)
-            && self.streamed.len() + 1 < MAX_BASE_COUNT
-        {
-            self.streamed.push(chunk.clone());
-            runtime.send_item(Audience::Committee, &self.followers, item);
+    }
+
+    /// Sends the queued shard batches to the signers. While further ones `are_imminent`, that waits for a pause where frames
+    /// collide: this device cannot receive while it transmits, and the signers' acknowledgments would jam its other neighbors.
+    pub fn send_shard_batches(&mut self, runtime: &mut Runtime, are_imminent: bool) {
+        let environment = &mut runtime.environment;
+        let pause_end = self.queued.1 + environment.timing.get_hedge_delay(0);
+        let is_due = self.queued.0.is_empty()
+            || !are_imminent
+            || environment.mesh.get_manifest().radio.medium == Medium::Ideal
+            || environment.poll_deadline(Timer::ChunkFlush, pause_end);
+        if is_due {
+            core::mem::take(&mut self.queued.0).iter().for_each(|item| self.send_operand(runtime, item));
         }
+    }
+
+    /// Sends the followers what `table` adds to their previews.
+    pub fn send_preview(&mut self, runtime: &mut Runtime, table: &Table) -> Option<()> {
+        (!self.followers.is_empty() && self.previous_offer.is_none()).then_some(())?;
+        let delta = encode_preview(table, runtime.find_decided_table(self.region)?, &self.previews)?;
+        (delta.len() >= MIN_PREVIEW_BYTES && self.previews.len() < MAX_PREVIEW_COUNT).then_some(())?;
+        let item = Item::Preview(runtime.get_next_round(), self.region, delta.clone());
+        runtime.send_item(Audience::Committee, &self.followers, &item);
+        self.previews.push(delta);
+        Some(())
     }
 
     /// Sends the members that have become signers or followers what they have missed, before a batch waits for it.
@@ -139,21 +148,23 @@ impl DraftSender {
         let threshold = self.find_threshold(runtime).filter(|_| !followers.is_empty());
         let signers =
             threshold.map_or_else(Vec::new, |threshold| runtime.list_first_signers(&threshold, node));
-        let streamed = self.streamed.iter().map(|chunk| Chunk::Attested(chunk.clone()));
-        let audiences = [
-            (signers, &mut self.informed, Vec::from_iter(pool.list_chunks().cloned())),
-            (followers, &mut self.followers, streamed.collect()),
-        ];
-        for (mut recipients, informed, chunks) in audiences {
-            let informed = core::mem::replace(informed, recipients.clone());
-            // This member's own store has dropped the same chunks.
-            recipients.retain(|member| !informed.contains(member));
-            for chunk in chunks.iter().filter(|_| !recipients.is_empty()) {
-                let table = runtime.find_decided_table(self.region).map(|table| &**table);
-                let item =
-                    chunk.build_reply(&runtime.environment.mesh, Some(runtime.get_next_round()), table);
-                runtime.send_item(Audience::Committee, &recipients, &item);
-            }
+        let list_added = |informed: &mut Vec<NodeId>, members: Vec<NodeId>| {
+            let previous = core::mem::replace(informed, members.clone());
+            Vec::from_iter(members.into_iter().filter(|member| !previous.contains(member)))
+        };
+        let (signers, round) = (list_added(&mut self.informed, signers), runtime.get_next_round());
+        for chunk in pool.list_chunks().filter(|_| !signers.is_empty()) {
+            let table = runtime.find_decided_table(self.region).map(|table| &**table);
+            let item = chunk.build_reply(&runtime.environment.mesh, Some(round), table);
+            runtime.send_item(Audience::Committee, &signers, &item);
+        }
+        let followers = list_added(&mut self.followers, followers);
+        for delta in self.previews.iter().filter(|_| !followers.is_empty()) {
+            runtime.send_item(
+                Audience::Committee,
+                &followers,
+                &Item::Preview(round, self.region, delta.clone()),
+            );
         }
     }
 
@@ -161,7 +172,7 @@ impl DraftSender {
     pub fn is_delivering(&self, runtime: &Runtime) -> bool {
         runtime.environment.mesh.get_region_shards(self.region).len() > 1
             && self.offered.is_none()
-            && matches!(&self.certified, Some(Item::Batch(_, delta)) if delta.len() >= MIN_STREAMED_BYTES)
+            && matches!(&self.certified, Some(Item::Batch(_, delta)) if delta.len() >= MIN_LONG_DELTA_BYTES)
             && runtime
                 .rpc
                 .find_call(Topic::Offer(self.region))
@@ -251,10 +262,9 @@ impl DraftSender {
             self.certified = Some(build_item(runtime, &batch, None, &[])?);
             let is_long =
                 matches!(&self.certified, Some(Item::Batch(_, delta)) if !is_for_every_member(delta));
-            let offer = (batch.table, self.streamed.len(), self.followers.first().copied());
-            let previous = self.previous_offer.replace(offer).filter(|(.., follower)| *follower == offer.2);
-            let chunks = &self.streamed[previous.map_or(0, |(_, streamed_count, _)| streamed_count)..];
-            self.offered = build_item(runtime, &batch, previous.map(|(table, ..)| table), chunks)
+            let offer = (batch.table, self.followers.first().copied());
+            let previous = self.previous_offer.replace(offer).filter(|(_, follower)| *follower == offer.1);
+            self.offered = build_item(runtime, &batch, previous.map(|(table, _)| table), &self.previews)
                 .filter(|_| is_long && !self.followers.is_empty());
             collector.handle_certificate();
         }

@@ -6,18 +6,19 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use super::context::Context;
+use super::context::{Actions, Context};
 use super::intake::Intake;
 use super::triggers::has_window_reading;
 use crate::aggregator::Gather;
 use crate::environment::Environment;
 use crate::log::poll_times::{
-    awaits_late_sources, compute_lead, compute_remaining_time, get_grace_limit, get_shard_grace,
-    polls_provisional,
+    awaits_late_sources, compute_early_lead, compute_lead, compute_remaining_time, get_grace_limit,
+    get_shard_grace, polls_provisional,
 };
 use crate::log::rank::{find_ended_cycle, is_current_full_poll};
 use crate::log::references::Reference;
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::wire::{Record, ShardHeader, ShardPoll};
 use crate::{Instant, NodeId, ZoneId};
 
@@ -61,6 +62,10 @@ pub(super) struct FullPoll {
     median_time: Option<Instant>,
     /// When the latest batch of each shard has arrived.
     batch_times: BTreeMap<ZoneId, Instant>,
+    /// By when the early batches have usually arrived, if the poll has started before that.
+    early_end: Option<Instant>,
+    /// How many of the occasions for a preview have come.
+    preview_stage: u8,
 }
 
 /// Returns whether a full poll waits for `node`: it was present in the previous one, has been heard since, or is needed.
@@ -138,6 +143,8 @@ impl FullPoll {
             withdrawals: BTreeMap::new(),
             median_time: None,
             batch_times: BTreeMap::new(),
+            early_end: remaining.checked_sub(compute_early_lead(environment) / 3).map(|wait| now + wait),
+            preview_stage: 0,
         })
     }
 
@@ -189,8 +196,43 @@ impl FullPoll {
             .map(|(shard, _)| *shard)
     }
 
-    /// Returns the shards with an expected device that is reachable, and of which no leader has a record.
-    pub fn list_incomplete_shards(&self, context: &Context<'_>, intake: &Intake) -> Vec<ZoneId> {
+    /// Returns by when the next batch of `shard` is due. Until then its silence needs no explanation.
+    pub fn find_batch_deadline(&self, shard: ZoneId, grace: Duration) -> Option<Instant> {
+        self.early_end.map(|time| if self.batch_times.contains_key(&shard) { self.end + grace } else { time })
+    }
+
+    /// Returns whether at most a quarter of the shards are awaited.
+    pub fn is_nearly_answered(&self) -> bool {
+        4 * self.list_awaited_shards().count() <= self.shards.len()
+    }
+
+    /// Returns whether a preview is due: once after the early batches, and whenever the number of awaited shards has fallen to a
+    /// half and a quarter. Its transmission would otherwise collide with many batches.
+    pub fn poll_preview(&mut self, context: &Context<'_>, actions: &mut Actions) -> bool {
+        let (awaited_count, shard_count) = (self.list_awaited_shards().count(), self.shards.len());
+        let stage = match self.early_end {
+            _ if awaited_count == 0 => 0,
+            _ if self.is_nearly_answered() => 3,
+            None if 2 * awaited_count <= shard_count => 2,
+            Some(time) if context.environment.now < self.end => u8::from(
+                self.shards.keys().all(|shard| self.batch_times.contains_key(shard))
+                    || actions.poll_deadline(Timer::TablePreview, time),
+            ),
+            _ => 0,
+        };
+        let previous = self.preview_stage;
+        self.preview_stage = previous.max(stage);
+        stage > previous
+    }
+
+    /// Returns the shards with an expected device that is reachable, and of which no leader has a record. A site that has waived
+    /// such a device is listed only if `has_recovered`, since it knows its shard's links better.
+    pub fn list_incomplete_shards(
+        &self,
+        context: &Context<'_>,
+        intake: &Intake,
+        has_recovered: bool,
+    ) -> Vec<ZoneId> {
         let heard = list_heard_elsewhere(context, self.cycle);
         let is_lacking = |node: &NodeId| {
             !self.has_final_record(context, intake, *node)
@@ -199,8 +241,9 @@ impl FullPoll {
                 && context.device.is_reachable(*node)
         };
         self.shards
-            .keys()
-            .copied()
+            .iter()
+            .filter(|(_, state)| has_recovered || !matches!(state, ShardState::Answered))
+            .map(|(shard, _)| *shard)
             .filter(|shard| context.get_mesh().get_zone_nodes(*shard).iter().any(is_lacking))
             .collect()
     }
@@ -291,7 +334,8 @@ impl FullPoll {
         let quiet_end =
             self.batch_times.get(&shard).map_or(time, |arrival| (*arrival).max(self.end) + grace * 2);
         let quiet_end = match awaits_late_sources(context.get_mesh(), context.latest) {
-            true => limit,
+            true if self.batch_times.contains_key(&shard) => limit,
+            true => cutoff,
             false if time < cutoff => quiet_end.min(cutoff),
             false => quiet_end,
         };

@@ -142,6 +142,7 @@ impl RegionLeader {
                 .get_draft()
                 .into_iter()
                 .for_each(|draft| self.sender.start_draft(runtime, draft, &table)),
+            Action::SendPreview(table) => _ = self.sender.send_preview(runtime, &table),
             Action::ArmTimer(timer, time) => _ = runtime.environment.poll_deadline(timer, time),
         }
     }
@@ -217,7 +218,7 @@ impl RegionLeader {
         lacks_outcome
     }
 
-    /// Takes a batch that `source` offers, and passes it on to the signers at once.
+    /// Takes a batch that `source` offers, and queues it for the signers.
     pub fn handle_shard_batch(
         &mut self,
         runtime: &mut Runtime,
@@ -240,7 +241,7 @@ impl RegionLeader {
         self.end_polls(runtime, answered);
         if !is_held {
             let item = self.build_shard_item(runtime, chunk, false);
-            self.sender.send_shard_batch(runtime, chunk, &item);
+            self.sender.queue_shard_batch(runtime.environment.now, chunk, item);
         }
     }
 
@@ -276,6 +277,11 @@ impl RegionLeader {
     /// Lets the announced batch close, since a proposer waits for it.
     pub fn handle_batch_request(&mut self) {
         self.collector.handle_batch_request();
+    }
+
+    /// Returns whether a full poll waits for the shards' batches, so that it asks again for any that it lacks.
+    pub fn is_polling_shards(&self) -> bool {
+        self.collector.get_delegating_poll().is_some()
     }
 
     /// Asks for a round that runs every stage again.
@@ -377,6 +383,9 @@ impl RegionLeader {
         self.run_collector(runtime, batches, |collector, context, actions| {
             collector.advance_batch(context, progress, actions)
         });
+        let is_in_window = runtime.environment.get_cycle_position().is_in_window;
+        let poll = self.collector.get_delegating_poll().filter(|_| !is_in_window);
+        self.sender.send_shard_batches(runtime, poll.is_some_and(|poll| !poll.is_nearly_answered()));
         self.sender.advance_draft(runtime, &mut self.collector);
         if !is_proposed {
             self.send_notice(runtime);

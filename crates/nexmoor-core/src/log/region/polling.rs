@@ -92,33 +92,38 @@ impl RegionLeader {
         let poll = self.collector.get_delegating_poll()?;
         let (environment, key) =
             (&runtime.environment, (runtime.environment.node, self.collector.get_round(), poll.end.0));
-        let work_time = (poll.end - environment.now) + get_shard_grace(environment, self.transit_time.0);
+        let grace = get_shard_grace(environment, self.transit_time.0);
+        let work_time = (poll.end - environment.now).min(compute_early_lead(environment) / 3) + grace;
         // At the start of a cycle, the request would meet relays that have yet to be tested.
         let start = environment.now
             + (poll.end - environment.now).saturating_sub(compute_early_lead(environment) * 8 / 5);
-        let shards = Vec::from_iter(poll.list_awaited_shards());
+        let shards = poll.list_awaited_shards().map(|shard| (shard, poll.find_batch_deadline(shard, grace)));
+        let shards = Vec::from_iter(shards);
         runtime.environment.poll_deadline(Timer::FullPollStart, start).then_some(())?;
-        for shard in shards {
+        for (shard, batch_deadline) in shards {
             let (site, topic) = (configuration.get_collecting_site(&mesh, shard), Topic::Collect(shard));
             let reachable = runtime.transport.list_reachable(&runtime.environment, &site.members);
             let id = Digest::compute("shard poll", &(key, shard, reachable.first()));
-            let is_new = runtime.rpc.get_call(topic).is_none_or(|call| call.get_id() != id);
-            let request = self.run_collector(runtime, batches, |collector, context, _| {
-                Some(collector.get_full_poll().filter(|_| is_new)?.build_shard_poll(
-                    context,
-                    &collector.intake,
-                    shard,
-                ))
+            let now = runtime.environment.now;
+            // The batches are the only answer to the first copy, and each repetition lists the records that have arrived.
+            let is_due = runtime.rpc.get_call(topic).filter(|call| call.get_id() == id).is_none_or(|call| {
+                batch_deadline.into_iter().for_each(|time| call.record_progress(time));
+                call.is_due(now)
             });
-            runtime.publish_request(
-                topic,
-                id,
-                || request.map_or(RequestBody::Probe, RequestBody::PollShard),
-                |item| OutboundRequest {
+            let request = self.run_collector(runtime, batches, |collector, context, _| {
+                let poll = collector.get_full_poll().filter(|_| is_due)?;
+                Some(poll.build_shard_poll(context, &collector.intake, shard))
+            });
+            let item = request.map(|request| runtime.sign_request(id, RequestBody::PollShard(request)));
+            if let Some(item) = item {
+                let build_request = || OutboundRequest {
                     policy: RetryPolicy { work_time, ..RetryPolicy::DEFAULT },
-                    ..OutboundRequest::new(Audience::Any, site.members.clone(), item)
-                },
-            );
+                    ..OutboundRequest::new(Audience::Any, site.members.clone(), item.clone())
+                };
+                runtime.rpc.publish_topic(topic, id, build_request).supply_repetition(&item);
+            } else {
+                runtime.rpc.keep_topic(topic);
+            }
             if !Threshold::for_region_value(&mesh, site).is_met(&mesh, &reachable)
                 || runtime.has_tried_all(topic)
             {
@@ -134,17 +139,14 @@ impl RegionLeader {
         let close_time = self.collector.get_full_poll().filter(|poll| poll.count_shards() > 0)?.close_time?;
         let (now, previous) = (runtime.environment.now, self.repetition_time.max(close_time));
         let grace = get_shard_grace(&runtime.environment, self.transit_time.0);
-        let interval = if runtime.transport.get_recovery_time() > previous {
-            grace
-        } else {
-            grace + (previous - close_time)
-        };
+        let has_recovered = runtime.transport.get_recovery_time() > previous;
+        let interval = if has_recovered { grace } else { grace + (previous - close_time) };
         runtime.environment.poll_deadline(Timer::PollRepetition, previous + interval).then_some(())?;
         self.repetition_time = now;
         runtime.environment.request_pass();
         let requests = self.run_collector(runtime, batches, |collector, context, _| {
             let (poll, intake) = (collector.get_full_poll()?, &collector.intake);
-            let shards = poll.list_incomplete_shards(context, intake).into_iter();
+            let shards = poll.list_incomplete_shards(context, intake, has_recovered).into_iter();
             Some(Vec::from_iter(shards.map(|shard| poll.build_shard_poll(context, intake, shard))))
         })?;
         for poll in requests {

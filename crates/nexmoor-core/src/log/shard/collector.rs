@@ -16,8 +16,8 @@ use crate::log::references::Reference;
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{
-    ChunkId, ChunkSelection, InputAge, Item, NodeSet, Record, RecordChunk, RequestBody, RoundTrigger,
-    ShardBatch, ShardHeader, ShardPoll, Signed,
+    ChunkId, ChunkSelection, InputAge, Item, NodeSet, PackedShardBatch, Record, RecordChunk, RequestBody,
+    RoundTrigger, ShardBatch, ShardHeader, ShardPoll, Signed,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -71,14 +71,27 @@ pub(super) struct Draft {
     pub close_time: Instant,
     /// What it is packed against. Outside a poll, the storing sites' table is unknown.
     reference: Arc<Reference>,
+    /// The round of the storing member's poll that it answers, if that member would notice its loss.
+    polled_round: Option<Round>,
 }
 
 /// A certified batch that no storing member has confirmed.
 pub(super) struct Unconfirmed {
     pub draft: Arc<Draft>,
     pub chunk: AttestedChunk,
-    /// Its packed form.
-    pub item: Item,
+    pub packed: Arc<PackedShardBatch>,
+    /// Until a repeated poll or an outcome shows its loss: the round whose poll it answers. It is not repeated meanwhile.
+    pub polled_round: Option<Round>,
+}
+
+impl Unconfirmed {
+    pub fn build_offer(&self) -> Item {
+        Item::ShardBatch {
+            batch: self.packed.clone(),
+            is_offer: true,
+            needs_reply: self.polled_round.is_none(),
+        }
+    }
 }
 
 /// The latest poll of a storing site.
@@ -218,6 +231,7 @@ impl ShardCollector {
             // While records arrive, the others may be in a queue.
             let grace = poll.times.deadline - poll.times.earliest_end;
             if poll.unheard.remove(&record.node) {
+                poll.repetition_time = poll.repetition_time.max(context.now + poll.times.get_quiet_time());
                 self.aggregator.handle_event(Event::Extended(
                     (context.now + grace / 2).min(poll.times.deadline + grace * 2),
                 ));
@@ -297,7 +311,14 @@ impl ShardCollector {
         times: PollTimes,
     ) -> Option<ChunkId> {
         let ShardPoll { round, cycle, held, optional, reference: reference_id, .. } = request;
-        if self.poll.as_ref().is_some_and(|poll| poll.id == id) {
+        let is_repetition = self.poll.as_ref().is_some_and(|poll| poll.id == id);
+        self.resolve_batches(|polled_round, batch| {
+            // The storing member repeats its poll only while it lacks an answer, which may be a batch without records.
+            let is_held = batch.records.iter().all(|record| held.contains(record.node))
+                && !(is_repetition && batch.header.waived.is_some());
+            Some(polled_round < *round || is_held).filter(|_| author != context.node || polled_round < *round)
+        });
+        if is_repetition {
             return None;
         }
         self.drop_stream(context);
@@ -319,7 +340,15 @@ impl ShardCollector {
             }
         }
         let awaited = unheard.iter().copied().filter(|node| !optional.contains(*node)).collect();
-        let PollTimes { earliest_end, deadline, overdue_time: repetition_time, .. } = times;
+        // A request that arrives after the window must not ask the devices again, whose answers are on the way.
+        let continued = self.get_open_poll().zip(self.aggregator.get_gather()).filter(|(poll, _)| {
+            (poll.round, poll.cycle) == (*round, *cycle) && poll.times.has_window() && !times.has_window()
+        });
+        let (times, repetition_time, deadline) = continued
+            .map_or((times, times.overdue_time, times.deadline), |(poll, gather)| {
+                (poll.times, poll.repetition_time, gather.deadline)
+            });
+        let earliest_end = times.earliest_end;
         self.aggregator.handle_event(Event::Opened(Gather { awaited, earliest_end, deadline }));
         let references = self.poll.iter().map(|poll| &poll.reference).chain([&self.predicted]);
         let reference = references.into_iter().find(|reference| reference.id == *reference_id).cloned();
@@ -339,6 +368,23 @@ impl ShardCollector {
             lacking_reference,
         });
         lacking_reference
+    }
+
+    /// Drops each unrepeated batch for which `has_arrived` returns true, and has those repeated for which it returns false.
+    fn resolve_batches(&mut self, has_arrived: impl Fn(Round, &ShardBatch) -> Option<bool>) {
+        self.unconfirmed.retain_mut(|held| {
+            let verdict = held.polled_round.and_then(|round| has_arrived(round, &held.draft.batch));
+            held.polled_round.take_if(|_| verdict.is_some());
+            verdict != Some(true)
+        });
+    }
+
+    /// Takes the outcome of `round`, which confirms the batches of its poll unless it lists one of their devices as `absent`.
+    pub fn handle_outcome(&mut self, round: Round, absent: &NodeSet) {
+        self.resolve_batches(|polled_round, batch| {
+            let is_counted = |record: &Record| record.is_provisional || !absent.contains(record.node);
+            (polled_round <= round).then(|| batch.records.iter().all(is_counted))
+        });
     }
 
     /// Takes a fetched `reference`, if the poll lacks that.
@@ -382,8 +428,8 @@ impl ShardCollector {
                 .insert(signed.content.node, Passed { signed, close_time, poll, first_time, is_repeated });
         }
         self.predicted = self.predicted.add_records(mesh, &chunk.batch.records);
-        let item = chunk.pack_batch(mesh, &draft.reference, true);
-        self.unconfirmed.push(Unconfirmed { draft: draft.clone(), chunk, item });
+        let (packed, polled_round) = (chunk.pack_batch(mesh, &draft.reference), draft.polled_round);
+        self.unconfirmed.push(Unconfirmed { draft: draft.clone(), chunk, packed, polled_round });
         self.aggregator.handle_event(Event::Certified);
     }
 
@@ -402,7 +448,8 @@ impl ShardCollector {
         self.pending.clear_records();
         self.unsent_since = None;
         let mut records = BTreeMap::new();
-        for Unconfirmed { draft, .. } in self.unconfirmed.extract_if(.., |_| has_site_changed) {
+        let dropped = self.unconfirmed.extract_if(.., |_| has_site_changed);
+        for Unconfirmed { draft, .. } in dropped.filter(|held| held.polled_round.is_none()) {
             let signed = draft.chunks.iter().flat_map(|(_, chunk)| chunk.get_signed_records());
             records.extend(signed.map(|signed| (signed.content.node, signed.clone())));
         }
@@ -434,10 +481,9 @@ impl ShardCollector {
     /// Returns when the pending records need a batch of their own. Readings of the window wait for the early batch or for the
     /// end of the poll, unless that end is overdue.
     fn find_trigger_time(&self, context: &Context<'_>) -> Option<Instant> {
-        let first = self
-            .pending
-            .find_first_arrival(None)
-            .filter(|_| self.unconfirmed.len() < MAX_UNCONFIRMED_COUNT)?;
+        let repeated_count = self.unconfirmed.iter().filter(|held| held.polled_round.is_none()).count();
+        let first =
+            self.pending.find_first_arrival(None).filter(|_| repeated_count < MAX_UNCONFIRMED_COUNT)?;
         let prompt_time = self.pending.find_prompt_time(&context.times);
         if let Some(Poll { times, .. }) = self.get_open_poll() {
             let scheduled =
@@ -497,7 +543,20 @@ impl ShardCollector {
         let header = ShardHeader { shard: self.shard, leader: context.node, waived };
         let batch = ShardBatch { header, records: self.pool.list_records().cloned().collect() };
         let (chunks, selection) = self.pool.select_chunks();
-        let draft = Arc::new(Draft { batch, chunks, selection, close_time: context.now, reference });
+        // The storing member asks again only for the devices that it has not heard.
+        let is_first_answer = |poll: &Poll, record: &Record| {
+            self.passed.get(&record.node).is_none_or(|passed| {
+                passed.poll != Some((poll.round, poll.cycle)) || passed.signed.content.is_provisional
+            })
+        };
+        let polled_round = self.get_open_poll().filter(|poll| {
+            poll.author != context.node
+                && poll.times.has_window()
+                && batch.records.iter().all(|record| is_first_answer(poll, record))
+        });
+        let polled_round = polled_round.map(|poll| poll.round);
+        let draft =
+            Arc::new(Draft { batch, chunks, selection, close_time: context.now, reference, polled_round });
         self.aggregator.handle_event(Event::Closed { draft, ends_gather });
     }
 

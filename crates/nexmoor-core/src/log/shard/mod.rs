@@ -184,8 +184,8 @@ impl ShardMember {
             || self.collector.get_open_poll().is_some_and(|poll| {
                 poll.author != runtime.environment.node && find_rank(poll.author) < find_rank(header.author)
             });
+        let times = PollTimes::new(&runtime.environment, self.shard, request.cycle, self.transit_time);
         if !is_refused {
-            let times = PollTimes::new(&runtime.environment, self.shard, request.cycle, self.transit_time);
             let lacking = self.run_collector(runtime, |collector, context| {
                 collector.handle_poll(context, (header.statement, header.author), request, times)
             });
@@ -194,7 +194,10 @@ impl ShardMember {
             });
         }
         let status = if is_refused { ConfirmationStatus::Unable } else { ConfirmationStatus::Working };
-        runtime.send_confirmation(header.author, header.statement, status);
+        // The early batch confirms a poll that precedes it.
+        if is_refused || header.is_repetition || times.early_time <= runtime.environment.now {
+            runtime.send_confirmation(header.author, header.statement, status);
+        }
         Verdict::Done
     }
 
@@ -236,7 +239,7 @@ impl ShardMember {
         let mut chunks = self.collector.get_uncertified_draft().into_iter().flat_map(|draft| &draft.chunks);
         let signed =
             chunks.find(|(other, _)| *other == id).map(|(_, chunk)| chunk.build_reply(mesh, None, None));
-        let is_named = |held: &&Unconfirmed| matches!(&held.item, Item::ShardBatch { batch, .. } if batch.compute_id() == id);
+        let is_named = |held: &&Unconfirmed| held.packed.compute_id() == id;
         signed.or_else(|| {
             Some(self.collector.get_unconfirmed().iter().find(is_named)?.chunk.build_item(mesh, None, true))
         })
@@ -247,18 +250,16 @@ impl ShardMember {
         let poll = self.collector.get_open_poll()?;
         runtime.environment.poll_deadline(Timer::FullPollStart, poll.times.start).then_some(())?;
         // The collector repeats a poll that ends with the window, so the call only has to cover a later one.
-        let response_time = poll.times.earliest_end - runtime.environment.now;
-        let id = if !poll.times.has_window() {
-            poll.id
-        } else {
-            Digest::compute("reminder", &(poll.round, poll.cycle))
+        let (id, policy) = match poll.times.has_window() {
+            true => (Digest::compute("reminder", &(poll.round, poll.cycle)), RetryPolicy::ONCE),
+            false => (poll.id, RetryPolicy::DEFAULT),
         };
         let call = runtime.publish_request(
             Topic::Poll(self.shard),
             id,
             || RequestBody::Poll { round: poll.round },
             |item| OutboundRequest {
-                policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
+                policy,
                 ..OutboundRequest::new(Audience::Each, poll.unheard.iter().copied().collect(), item)
             },
         );
@@ -285,22 +286,26 @@ impl ShardMember {
         }
     }
 
-    /// Sends each certified batch until a storing member confirms it, or its cycle has ended.
+    /// Sends each certified batch until a storing member confirms it, or its cycle has ended. One that answers a poll is sent once
+    /// to each member that comes to lead.
     fn deliver_batches(&mut self, runtime: &mut Runtime) {
         let mut finished = Vec::new();
-        for Unconfirmed { draft, chunk, item } in self.collector.get_unconfirmed() {
+        for held @ Unconfirmed { draft, chunk, .. } in self.collector.get_unconfirmed() {
             let parents = list_parents(runtime, self.shard);
-            let policy = RetryPolicy {
-                response_time: get_confirmation_delay(&runtime.environment),
-                ..RetryPolicy::DEFAULT
+            let policy = match held.polled_round {
+                Some(_) => RetryPolicy::ONCE,
+                None => {
+                    let response_time = get_confirmation_delay(&runtime.environment);
+                    RetryPolicy { response_time, ..RetryPolicy::DEFAULT }
+                }
             };
-            let build_request =
-                || OutboundRequest { policy, ..OutboundRequest::new(Audience::Any, parents, item.clone()) };
+            let topic = Topic::ShardBatch(chunk.digest, held.polled_round.is_none());
+            let build_request = || OutboundRequest {
+                policy,
+                ..OutboundRequest::new(Audience::Any, parents, held.build_offer())
+            };
             if find_expired_cycle(&runtime.environment, draft.close_time).is_some()
-                || runtime
-                    .rpc
-                    .publish_topic(Topic::ShardBatch(chunk.digest), chunk.digest, build_request)
-                    .is_finished()
+                || runtime.rpc.publish_topic(topic, chunk.digest, build_request).is_finished()
             {
                 finished.push(chunk.digest);
                 runtime.environment.request_pass();
@@ -320,7 +325,7 @@ impl ShardMember {
         let keys = unconfirmed.iter().map(|held| (held.chunk.digest, poll.author));
         let copied = core::mem::replace(&mut self.copied_batches, keys.collect());
         for held in unconfirmed.iter().filter(|held| !copied.contains(&(held.chunk.digest, poll.author))) {
-            runtime.send_reply(poll.author, &held.item);
+            runtime.send_reply(poll.author, &held.build_offer());
         }
         Some(())
     }
@@ -409,6 +414,9 @@ impl ShardMember {
     pub fn advance_member(&mut self, runtime: &mut Runtime, latest: Option<(Round, &RoundHeader)>) {
         if self.shown_round.0 != latest.map(|(round, _)| round) {
             self.shown_round = (latest.map(|(round, _)| round), runtime.environment.now);
+            latest
+                .into_iter()
+                .for_each(|(round, header)| self.collector.handle_outcome(round, &header.membership.absent));
         }
         self.start_scheduled_poll(runtime, latest);
         self.announce_takeover(runtime);

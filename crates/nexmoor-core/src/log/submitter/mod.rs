@@ -432,7 +432,6 @@ impl Submitter {
         let is_final = context.has_replicas
             && context.collectors.shard.contains(&poll.leader)
             && poll.round == self.outcome_round.get_next()
-            && self.state == State::AwaitingDecision { receipt_expiry: None }
             && latest.cycle == context.position.cycle
             && !latest.flags.is_provisional;
         if is_final {
@@ -533,6 +532,12 @@ impl Submitter {
                     && latest.input_id == context.draft.input_id =>
             {
                 latest.flags != flags
+            }
+            // It has only answered an earlier cycle's poll. If all such devices sent a provisional record, they would jam their shard.
+            Some(latest)
+                if context.is_in_shard() && need == Need::None && latest.cycle != context.position.cycle =>
+            {
+                self.is_missed
             }
             Some(latest) => context.draft.is_changed || latest.flags != flags || self.is_missed,
             None => need > Need::None || self.is_missed,

@@ -338,8 +338,14 @@ impl Release {
         }
         // A relay's failure becomes known only once a part has met it. The devices fetch after a later one.
         if let Some((parts, signatures)) = &mut self.certified {
+            let cycle_start = runtime.environment.get_cycle_start();
             let is_recent = |part: &&mut Part| {
-                part.sent.is_some_and(|(_, time, _)| context.now < time + timing.get_round_timeout())
+                // A part of an earlier cycle would collide with the records of this window.
+                let is_current =
+                    |time| time >= cycle_start || context.now < time + timing.get_local_timeout();
+                part.sent.is_some_and(|(_, time, _)| {
+                    context.now < time + timing.get_round_timeout() && is_current(time)
+                })
             };
             parts.iter_mut().filter(is_recent).for_each(|part| part.send_part(runtime, Some(signatures)));
         }

@@ -228,7 +228,7 @@ fn no_storing_member_passes_on_a_batch_that_waives_devices_outside_its_shard() {
             Item::ShardBatch { batch, .. } if batch.header == padded.header => {
                 _ = observed_count.fetch_add(1, Ordering::Relaxed)
             }
-            Item::ShardBatch { batch, is_offer: true } if batch.header.shard == shard => {
+            Item::ShardBatch { batch, is_offer: true, .. } if batch.header.shard == shard => {
                 *batch = padded.clone()
             }
             _ => {}

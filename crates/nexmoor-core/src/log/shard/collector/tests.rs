@@ -267,8 +267,67 @@ fn a_changed_site_gives_up_its_unconfirmed_batches() {
     let mut fixture = Fixture::new();
     fixture.send_records(5, 0..3);
     fixture.poll_batch(20);
+    fixture.collector.handle_outcome(Round(9), &[NodeId(0)].into_iter().collect());
     fixture.send_records(21, 3..4);
     assert_eq!([false, true].map(|has_changed| fixture.collector.take_records(has_changed).len()), [1, 3]);
+}
+
+/// Returns a collector that has sent the early batch of devices 0 and 1, and the last batch of device 2.
+fn send_polled_batches() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.collector.poll.iter_mut().for_each(|poll| poll.times.early_time = Instant(12 * SECOND_US));
+    for (nodes, time_s) in [(0..2, 12), (2..3, 20)] {
+        fixture.send_records(time_s - 1, nodes);
+        assert!(fixture.poll_batch(time_s).is_some());
+    }
+    fixture
+}
+
+/// Returns the first device of each unconfirmed batch, and whether that batch is repeated.
+fn list_repetitions(fixture: &Fixture) -> Vec<(u32, bool)> {
+    let describe = |held: &Unconfirmed| (held.draft.batch.records[0].node.0, held.polled_round.is_none());
+    fixture.collector.get_unconfirmed().iter().map(describe).collect()
+}
+
+#[test]
+fn a_batch_that_answers_a_poll_is_repeated_only_if_a_repetition_of_that_poll_lacks_it() {
+    assert_eq!(list_repetitions(&send_polled_batches()), [(0, false), (2, false)]);
+    for (held, expected) in [(&[0, 1, 4][..], &[(2, true)][..]), (&[2, 4], &[(0, true), (2, true)])] {
+        let mut fixture = send_polled_batches();
+        fixture.start_poll(26, 1, held);
+        assert_eq!(list_repetitions(&fixture), expected);
+    }
+}
+
+#[test]
+fn an_outcome_confirms_the_batches_of_its_poll_whose_devices_are_present() {
+    let (mut fixture, absent) = (send_polled_batches(), [NodeId(2)].into_iter().collect());
+    fixture.collector.handle_outcome(Round(8), &absent);
+    assert_eq!(list_repetitions(&fixture), [(0, false), (2, false)]);
+    fixture.collector.handle_outcome(Round(9), &absent);
+    assert_eq!(list_repetitions(&fixture), [(2, true)]);
+}
+
+#[test]
+fn a_batch_with_a_further_reading_is_repeated_since_no_poll_would_notice_its_loss() {
+    let mut fixture = Fixture::new();
+    fixture.collector.poll.iter_mut().for_each(|poll| poll.times.early_time = Instant(12 * SECOND_US));
+    fixture.send_records(5, 0..3);
+    fixture.poll_batch(12);
+    fixture.send_record(15, create_record(1, 2));
+    fixture.poll_batch(21);
+    assert_eq!(list_repetitions(&fixture), [(0, false), (1, true)]);
+}
+
+#[test]
+fn a_poll_is_not_repeated_while_records_arrive() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(21, 0..1);
+    let is_repeated = [22, 23].map(|time_s| {
+        let actions = fixture.run_step(time_s, ShardCollector::poll_actions);
+        actions.iter().any(|action| matches!(action, Action::RepeatPoll(..)))
+    });
+    assert_eq!(is_repeated, [false, true]);
 }
 
 #[test]
