@@ -350,7 +350,9 @@ pub(super) fn build_item(
 ) -> Option<Item> {
     let table = runtime.find_table(batch.region, batch.table)?;
     let (ids, delta) = match previous {
-        Some(digest) => (Vec::from([digest.to_prefix()]), table.encode_delta(runtime.find_table(batch.region, digest)?)),
+        Some(digest) => {
+            (Vec::from([digest.to_prefix()]), table.encode_delta(runtime.find_table(batch.region, digest)?))
+        }
         None => (
             previews.iter().map(|delta| compute_preview_id(delta)).collect(),
             encode_preview(table, runtime.find_decided_table(batch.region)?, previews)?,
