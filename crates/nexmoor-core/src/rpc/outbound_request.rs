@@ -36,6 +36,8 @@ pub(crate) enum Topic {
     FetchOutcome,
     /// By the hash of what is fetched.
     Fetch(Digest),
+    /// The same for a table that only the leader of this device's site is asked for.
+    SiteFetch(Digest),
     Probe(ProbeTarget),
     Collect(ZoneId),
     Poll(ZoneId),

@@ -36,7 +36,12 @@ pub(crate) struct Fetch {
 impl Fetch {
     /// Keeps the fetch published in this pass. Returns whether every reachable holder has been tried.
     pub fn publish_fetch(self, runtime: &mut Runtime) -> bool {
-        let (Runtime { environment, rpc, .. }, topic) = (&mut *runtime, Topic::Fetch(self.id));
+        let topic = Topic::Fetch(self.id);
+        self.publish_topic(runtime, topic)
+    }
+
+    fn publish_topic(self, runtime: &mut Runtime, topic: Topic) -> bool {
+        let Runtime { environment, rpc, .. } = &mut *runtime;
         rpc.publish_topic(topic, self.id, || {
             let mut holders = Vec::new();
             for holder in self.holders {

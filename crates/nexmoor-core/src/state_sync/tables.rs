@@ -43,6 +43,8 @@ pub(crate) struct TableSync {
     pub is_urgent: bool,
     /// Since when a spare member has been free to fetch.
     idle_since: Option<Instant>,
+    /// Since when a spare member has lacked a table without interruption.
+    lacking_since: Option<Instant>,
 }
 
 impl TableSync {
@@ -54,6 +56,7 @@ impl TableSync {
             decided: [None, None],
             is_urgent: false,
             idle_since: None,
+            lacking_since: None,
         }
     }
 
@@ -78,6 +81,7 @@ impl TableSync {
             }
         }
         self.is_urgent &= !self.lacking.is_empty();
+        self.lacking_since.take_if(|_| self.lacking.is_empty());
     }
 
     /// Returns the table with `digest` as its difference from the decided one whose digest starts with `base`.
@@ -129,15 +133,25 @@ impl TableSync {
         Verdict::Done
     }
 
+    /// Returns whether a spare member leaves the radio to the rounds. A table is the longest item, and is outdated if it
+    /// arrives after the next decision.
+    fn poll_pause(&mut self, Runtime { environment, transport, .. }: &mut Runtime) -> bool {
+        let (start, position) =
+            (*self.lacking_since.get_or_insert(environment.now), environment.get_cycle_position());
+        let is_round_near = !environment.fits_before_scheduled_round()
+            && (position.is_in_window || position.elapsed * 2 > position.period + position.window);
+        let congestion_end = environment.congestion.excuse_wait(start, position.period);
+        transport.poll_binding_round(environment)
+            || is_round_near
+            || !environment.poll_deadline(Timer::SpareTableFetch, congestion_end)
+    }
+
     /// Also asks for any later decision, since every member has then deleted the table.
     pub fn advance_fetches(&mut self, runtime: &mut Runtime) {
         // In a region of several shards, most members lack the table of each binding round, and no answer waits for them.
-        let is_spare = !self.is_urgent
-            && self.decided[0].is_some()
-            && runtime.environment.mesh.get_region_shards(self.region).len() > 1;
-        if self.lacking.is_empty()
-            || (is_spare && runtime.transport.poll_binding_round(&mut runtime.environment))
-        {
+        let is_idle = !self.is_urgent && runtime.environment.mesh.get_region_shards(self.region).len() > 1;
+        let is_spare = is_idle && self.decided[0].is_some();
+        if self.lacking.is_empty() || (is_spare && self.poll_pause(runtime)) {
             self.idle_since = None;
             return;
         }
@@ -145,7 +159,8 @@ impl TableSync {
         let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
         let site = configuration.get_sites(&runtime.environment.mesh, self.region).find_site(node);
         let Environment { mesh, timing, now, .. } = &runtime.environment;
-        let is_later = site.is_some_and(|site| runtime.select_leader(&site.members) != Some(node));
+        let leader = site.and_then(|site| runtime.select_leader(&site.members));
+        let is_later = site.is_some() && leader != Some(node);
         // The regions fetch in turn, since their third sites share the center's relays, and colliding frames are sent many times.
         let (index, count) = (mesh.find_region_index(self.region).unwrap_or(0), mesh.get_regions().len());
         let (start, position) =
@@ -161,14 +176,22 @@ impl TableSync {
         {
             return;
         }
+        // A leader that refuses is usually still fetching, and each member's own copy would share that route.
+        let leader_end = time + runtime.environment.timing.get_round_timeout() * 2;
+        let leader = leader.filter(|_| {
+            is_idle && !is_moving && is_later && !runtime.environment.poll_deadline(Timer::SpareTableFetch, leader_end)
+        });
         let base = self.decided[0].as_ref().map(|base| base.get_digest().to_prefix());
         for (id, _) in self.lacking.iter().copied() {
             let table = base.map_or(Dependency::Table(id), |base| Dependency::TableDelta(id, base));
             let dependencies = Vec::from([runtime.describe_lacking_decision(), table]);
-            let holders = list_region_holders(runtime, self.region);
-            Fetch { id, dependencies, holders, data: Vec::new() }.publish_fetch(runtime);
+            let (topic, holders) = match leader {
+                Some(leader) => (Topic::SiteFetch(id), Vec::from([leader])),
+                None => (Topic::Fetch(id), list_region_holders(runtime, self.region)),
+            };
+            Fetch { id, dependencies, holders, data: Vec::new() }.publish_topic(runtime, topic);
             // A repetition would queue a second copy behind the first.
-            if let Some(call) = runtime.rpc.get_call(Topic::Fetch(id)).filter(|_| is_moving) {
+            if let Some(call) = runtime.rpc.get_call(topic).filter(|_| is_moving) {
                 call.record_progress(time);
             }
         }
