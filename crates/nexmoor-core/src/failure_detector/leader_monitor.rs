@@ -27,8 +27,8 @@ struct DueCycle {
     proposer_mask: u16,
     site_leader_mask: u16,
     is_timely: bool,
-    /// Whether long queues were reported while it was due, or it began with the recovery from a partition.
-    is_congested: bool,
+    /// Whether long queues were reported or a link returned while it was due, or it began with the recovery from a partition.
+    is_disturbed: bool,
 }
 
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub(crate) struct LeaderMonitor {
     due: Option<DueCycle>,
     /// The cycles that have been missed in a row, and when the first of them was due.
     misses: Option<(u32, Instant)>,
-    /// The missed cycles since the latest timely one that congestion explains, and that are not in `misses`.
+    /// The missed cycles since the latest timely one that a disturbance explains, and that are not in `misses`.
     excused_count: u32,
     /// The latest cycle in which this device could not reach the council.
     cut_off_cycle: Option<u64>,
@@ -115,8 +115,8 @@ impl LeaderMonitor {
             self.remaining_cycle_count = self.remaining_cycle_count.saturating_sub(1);
             return;
         }
-        // Another leader would have met the same queues, and is farther from the center.
-        if ended.is_congested && self.excused_count < MAX_EXCUSED_CYCLE_COUNT {
+        // Another leader would have met the same queues or outage, and is farther from the center.
+        if ended.is_disturbed && self.excused_count < MAX_EXCUSED_CYCLE_COUNT {
             self.excused_count += 1;
             return;
         }
@@ -162,9 +162,10 @@ impl LeaderMonitor {
                 proposer_mask: compute_proposer_mask(runtime),
                 site_leader_mask: compute_site_leader_mask(runtime),
                 is_timely: false,
-                is_congested: self.cut_off_cycle == Some(cycle),
+                is_disturbed: self.cut_off_cycle == Some(cycle),
             });
-            due.is_congested |= environment.is_congested();
+            let recovery_time = runtime.transport.forwarder.detector.links.get_recovery_time();
+            due.is_disturbed |= environment.is_congested() || recovery_time > due.start;
             due.is_timely = due.is_timely || (now <= due.end && is_served(runtime, outcomes));
         }
     }

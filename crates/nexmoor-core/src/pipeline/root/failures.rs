@@ -113,8 +113,8 @@ pub(crate) struct EvictionMonitor {
     /// Since when this device has asked for reports.
     witness_time: Option<Instant>,
     findings: Findings,
-    /// Whether a round on the latest membership and on `findings` would replace a member.
-    is_replaceable: bool,
+    /// The trigger of a round on the latest membership and on `findings`: urgent if it would replace a member.
+    trigger: RoundTrigger,
     /// Whether every probe has a result that the root confirms.
     is_resolved: bool,
 }
@@ -194,14 +194,9 @@ impl EvictionMonitor {
         stalled_regions.iter().copied().filter(is_disabled).collect()
     }
 
-    /// Returns the trigger for a round that replaces failed members. Those of a stalled region count as present until a
-    /// full poll has missed them.
+    /// Returns the trigger for a round that replaces failed members, or returns planned ones.
     pub fn get_trigger(&self) -> RoundTrigger {
-        match self.is_resolved && self.is_replaceable {
-            false => RoundTrigger::None,
-            true if self.findings.stalled_regions.is_empty() => RoundTrigger::Urgent,
-            true => RoundTrigger::FullPoll,
-        }
+        if self.is_resolved { self.trigger } else { RoundTrigger::None }
     }
 
     /// Returns the evidence for a proposal of the next round.
@@ -285,7 +280,6 @@ impl EvictionMonitor {
         membership.missing = membership.missing.iter().chain(unheard).collect();
         let is_silent =
             |node: &NodeId| membership.absent.contains(*node) || membership.missing.contains(*node);
-        // The return of planned members needs no round of its own.
         let present = responsive.iter().filter(|node| !is_silent(node)).collect();
         let compute_repair = |unresponsive: &NodeSet, responsive: &NodeSet| {
             repair_configuration(mesh, &configuration, previous, &membership, (unresponsive, responsive))
@@ -295,10 +289,18 @@ impl EvictionMonitor {
         let is_blocked = |region: &ZoneId| {
             !configuration.get_sites(mesh, *region).can_store_table(mesh, &|node| unresponsive.contains(node))
         };
-        self.is_replaceable = stalled_regions.iter().all(is_blocked)
-            && silent == unresponsive
-            && next != *configuration
-            && next != compute_repair(&NodeSet::default(), &present).configuration;
+        self.trigger = match () {
+            _ if !stalled_regions.iter().all(is_blocked) || silent != unresponsive || next == *configuration => {
+                RoundTrigger::None
+            }
+            // One site returns in each round, so scheduled rounds alone would flood a configuration in several cycles.
+            _ if next == compute_repair(&NodeSet::default(), &present).configuration => {
+                if stalled_regions.is_empty() { RoundTrigger::Background } else { RoundTrigger::None }
+            }
+            _ if stalled_regions.is_empty() => RoundTrigger::Urgent,
+            // The members of a stalled region count as present until a full poll has missed them.
+            _ => RoundTrigger::FullPoll,
+        };
         // After a false alarm the configuration stays, so nothing else would end the probes of its candidates.
         if !self.candidates.1.is_empty()
             && stalled_regions.is_empty()
