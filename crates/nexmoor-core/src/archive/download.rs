@@ -81,7 +81,12 @@ fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
 pub(crate) fn poll_pause(runtime: &mut Runtime, is_binding_round_complete: bool) -> bool {
     let environment = &mut runtime.environment;
     let (policy, elapsed) = (environment.mesh.get_policy(), environment.get_cycle_position().elapsed);
-    let end = (policy.input_window + environment.timing.get_round_timeout()).min(policy.period * 2 / 3);
+    // A round that congestion has delayed still needs the radio.
+    let round_time = match environment.congestion.was_recent(environment.now) {
+        true => policy.period,
+        false => environment.timing.get_round_timeout(),
+    };
+    let end = (policy.input_window + round_time).min(policy.period * 2 / 3);
     !is_binding_round_complete
         && !environment.poll_deadline(Timer::ArchivePause, environment.now + end.saturating_sub(elapsed))
 }

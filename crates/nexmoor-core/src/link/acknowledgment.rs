@@ -18,8 +18,17 @@ const MAX_SENT_FRAMES: usize = 128;
 const REPORT_COUNT: usize = 4;
 /// This many unreported frames end the acknowledgment delay.
 const MAX_UNREPORTED_FRAMES: usize = 12;
+/// Under MAC retries, one acknowledgment covers a **train**: frames without a gap, each within the delay of the previous one.
+/// Frames join it for this many delays. An earlier acknowledgment would collide with the rest of the train at the sender.
+const TRAIN_DELAY_COUNT: u32 = 2;
 /// Under contention, every frame with room repeats the acknowledgment for this long after a frame's arrival.
 const PIGGYBACK_PERIOD: Duration = Duration::from_secs(1);
+
+/// Returns for how long further frames may join a train that starts with a frame of `ack_delay`, if it starts one.
+fn find_train_time(ack_delay: AckDelay, pacer: &Pacer) -> Option<Duration> {
+    (ack_delay == AckDelay::Extended && pacer.get_mac_retry_count() > 0)
+        .then(|| pacer.compute_ack_delay(ack_delay) * TRAIN_DELAY_COUNT)
+}
 
 /// The receiver's side.
 #[derive(Default)]
@@ -31,6 +40,8 @@ pub(super) struct AckSchedule {
     unreported_frames: usize,
     /// The radio bytes that the peer retransmits if the next acknowledgment is lost.
     unreported_bytes: usize,
+    /// Until when a frame postpones `deadline`, if the unreported frames are a train.
+    train_end: Option<Instant>,
     pub deadline: Option<Instant>,
     /// Whether to send the last acknowledgment again when the radio has nothing else to do.
     pub is_repeat_due: bool,
@@ -45,6 +56,12 @@ impl AckSchedule {
         ack_delay: AckDelay,
         pacer: &Pacer,
     ) {
+        let train_time = find_train_time(ack_delay, pacer);
+        let is_next = train_time.is_some() && number == self.largest.0 + 1;
+        self.train_end = match self.deadline {
+            None => train_time.map(|time| now + time),
+            Some(_) => self.train_end.filter(|end| is_next && now < *end),
+        };
         self.largest = self.largest.max((number, now));
         self.first_numbers[0] = Some(self.first_numbers[0].map_or(number, |first| first.min(number)));
         self.unreported_frames += 1;
@@ -54,7 +71,8 @@ impl AckSchedule {
         }
         let is_batch_full = self.unreported_frames >= MAX_UNREPORTED_FRAMES;
         let deadline = if is_batch_full { now } else { now + pacer.compute_ack_delay(ack_delay) };
-        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+        let earlier = self.deadline.filter(|_| self.train_end.is_none());
+        self.deadline = Some(earlier.map_or(deadline, |earlier| earlier.min(deadline)));
     }
 
     /// Returns the acknowledgment for a frame that starts at `start_time`, if there is anything to report.
@@ -108,7 +126,14 @@ pub(super) struct SentLog {
 }
 
 impl SentLog {
-    pub fn record_frame(&mut self, frame: SentFrame) {
+    /// Adds `frame`. The earlier frames of its train time out with it.
+    pub fn record_frame(&mut self, frame: SentFrame, pacer: &Pacer) {
+        if let Some(train_time) = find_train_time(frame.ack_delay, pacer) {
+            let recent = self.frames.iter_mut().rev().take_while(|other| {
+                other.ack_delay == frame.ack_delay && frame.departure < other.departure + train_time
+            });
+            recent.for_each(|other| other.deadline = other.deadline.and(other.deadline.max(frame.deadline)));
+        }
         if self.frames.len() >= MAX_SENT_FRAMES
             && let Some(index) = self.frames.iter().position(|frame| frame.deadline.is_none())
         {

@@ -10,6 +10,8 @@ use crate::time::{Duration, Instant};
 
 /// Most collisions involve two senders, which a pause of this share of their frames' retries separates.
 const PAUSE_SHARE: f32 = 0.4;
+/// Toward a receiver with few senders, a pause lasts at most this many collisions of full frames. A longer one leaves it idle.
+const MAX_UNCROWDED_COLLISION_COUNT: u32 = 3;
 
 /// The unacknowledged data frames of all links together. A frame counts only for a limited time, so that a dead or slow
 /// neighbor cannot keep the others waiting.
@@ -49,25 +51,32 @@ pub(super) struct CollisionBackoff {
     pub hidden_count: u8,
     /// The assumed number of senders that compete for the peer.
     contender_count: u8,
+    max_range: Duration,
     /// Until this time, the link only answers the peer's frames.
     pub pause_end: Option<Instant>,
 }
 
 impl CollisionBackoff {
-    pub fn new(hidden_count: u8) -> Self {
-        Self { hidden_count, contender_count: 0, pause_end: None }
+    /// `collision_time` is that of a full frame.
+    pub fn new(hidden_count: u8, collision_time: Duration) -> Self {
+        let is_crowded = usize::from(hidden_count) >= super::MAX_UNCROWDED_SENDER_COUNT;
+        let max_range = if is_crowded { Duration::MAX } else { collision_time * MAX_UNCROWDED_COLLISION_COUNT };
+        Self { hidden_count, contender_count: 0, max_range, pause_end: None }
     }
 
     /// Starts a pause whose mean is [`PAUSE_SHARE`] of `collision_time` for each contender. `fraction` is a uniform sample of [0, 1).
     pub fn record_timeout(&mut self, now: Instant, collision_time: Duration, fraction: f32) {
         let max_count = (f32::from(self.hidden_count) / PAUSE_SHARE) as u8;
         self.contender_count = self.contender_count.saturating_mul(2).saturating_add(1).min(max_count);
-        let pause = collision_time.mul_f32(2.0 * fraction * PAUSE_SHARE * f32::from(self.contender_count));
+        let range = collision_time.mul_f32(2.0 * PAUSE_SHARE * f32::from(self.contender_count));
+        let pause = range.min(self.max_range).mul_f32(fraction);
         self.pause_end = self.pause_end.max((!pause.is_zero()).then(|| now + pause));
     }
 
-    /// Shrinks the range of the next pause. It is not reset, since the other senders are still waiting, and shrinks more slowly if they are many.
-    pub fn record_ack(&mut self) {
+    /// Shrinks the range of the next pause, more slowly if the other senders are many, since those are still waiting. If the radio
+    /// `is_quiet`, most timeouts are lost acknowledgments, and the range is reset.
+    pub fn record_ack(&mut self, is_quiet: bool) {
+        self.contender_count *= u8::from(!is_quiet);
         let is_crowded = usize::from(self.hidden_count) >= super::MAX_UNCROWDED_SENDER_COUNT;
         self.contender_count = (u16::from(self.contender_count) * if is_crowded { 9 } else { 7 } / 10) as u8;
     }
@@ -85,11 +94,14 @@ mod tests {
                 backoff.pause_end.take().map_or(0, |end| ((end - Instant(0)).as_millis() + 50) / 100)
             })
         };
-        let mut backoff = CollisionBackoff::new(11);
+        let mut backoff = CollisionBackoff::new(11, Duration::from_secs(1));
         assert_eq!(measure_pauses_ds(&mut backoff), [4, 12, 28, 60, 108]);
-        (0..9).for_each(|_| backoff.record_ack());
+        (0..9).for_each(|_| backoff.record_ack(false));
         assert_eq!(measure_pauses_ds(&mut backoff)[0], 68);
-        assert_eq!(measure_pauses_ds(&mut CollisionBackoff::new(0)), [0; 5]);
+        backoff.record_ack(true);
+        assert_eq!(measure_pauses_ds(&mut backoff)[0], 4);
+        assert_eq!(measure_pauses_ds(&mut CollisionBackoff::new(0, Duration::from_secs(1))), [0; 5]);
+        assert_eq!(measure_pauses_ds(&mut CollisionBackoff::new(5, Duration::from_secs(1))), [4, 12, 15, 15, 15]);
     }
 
     #[test]

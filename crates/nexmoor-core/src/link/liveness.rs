@@ -14,6 +14,7 @@ const STALL_ALLOWANCE: Duration = Duration::from_millis(750);
 /// The range of the random part of a probe interval on a quiet radio, and its relative growth at a load of 1.
 const PROBE_PAUSE_RANGE: Duration = Duration::from_millis(100);
 const PROBE_PAUSE_PER_LOAD: f32 = 20.0;
+const MIN_OUTAGE_TIME: Duration = Duration::from_secs(30);
 const MAX_HANDSHAKE_BACKOFF: Duration = Duration::from_secs(1);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest probe interval of a silence that has lasted at least the first duration.
@@ -66,6 +67,11 @@ impl Liveness {
         let range = PROBE_PAUSE_RANGE + pacer.compute_retry_time(MIN_FRAME_BYTES) / 2;
         let range = range.mul_f32(1.0 + PROBE_PAUSE_PER_LOAD * load) + backoff.min(MAX_HANDSHAKE_BACKOFF);
         range.mul_f32(pacer.draw_fraction())
+    }
+
+    /// Returns whether the peer has been silent for longer than the loss of any usable link explains.
+    pub fn has_outage(&self, now: Instant) -> bool {
+        self.is_unresponsive && self.silence_start.is_some_and(|start| now - start >= MIN_OUTAGE_TIME)
     }
 
     /// Starts probing, unless a frame is already unanswered.

@@ -200,6 +200,12 @@ impl Links {
         self.pacer.is_congested = is_congested;
     }
 
+    /// Returns whether many frames time out in spite of the MAC's retries. They then wait in the radio's own queue, which
+    /// no UDP socket shows, and a peer's silence is weak evidence of its failure.
+    pub fn is_overloaded(&self) -> bool {
+        self.pacer.is_overloaded()
+    }
+
     /// Sends a minimal frame that needs an acknowledgment, so that a dead idle link becomes unresponsive. Has no
     /// effect if a frame is already unacknowledged, or if one was acknowledged in the last `idle_time`.
     pub fn probe_peer(&mut self, now: Instant, peer: usize, idle_time: Duration) {
