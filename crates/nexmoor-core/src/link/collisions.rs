@@ -60,7 +60,8 @@ impl CollisionBackoff {
     /// `collision_time` is that of a full frame.
     pub fn new(hidden_count: u8, collision_time: Duration) -> Self {
         let is_crowded = usize::from(hidden_count) >= super::MAX_UNCROWDED_SENDER_COUNT;
-        let max_range = if is_crowded { Duration::MAX } else { collision_time * MAX_UNCROWDED_COLLISION_COUNT };
+        let max_range =
+            if is_crowded { Duration::MAX } else { collision_time * MAX_UNCROWDED_COLLISION_COUNT };
         Self { hidden_count, contender_count: 0, max_range, pause_end: None }
     }
 
@@ -101,7 +102,10 @@ mod tests {
         backoff.record_ack(true);
         assert_eq!(measure_pauses_ds(&mut backoff)[0], 4);
         assert_eq!(measure_pauses_ds(&mut CollisionBackoff::new(0, Duration::from_secs(1))), [0; 5]);
-        assert_eq!(measure_pauses_ds(&mut CollisionBackoff::new(5, Duration::from_secs(1))), [4, 12, 15, 15, 15]);
+        assert_eq!(
+            measure_pauses_ds(&mut CollisionBackoff::new(5, Duration::from_secs(1))),
+            [4, 12, 15, 15, 15]
+        );
     }
 
     #[test]

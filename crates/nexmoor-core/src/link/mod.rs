@@ -195,7 +195,7 @@ impl Links {
     }
 
     /// Sets whether there are long queues at this device or near it. Expired messages are then dropped, and where frames
-    /// collide, the device has one data frame in flight.
+    /// collide without MAC retries, the device has one data frame in flight.
     pub fn set_congested(&mut self, is_congested: bool) {
         self.pacer.is_congested = is_congested;
     }

@@ -179,7 +179,10 @@ impl TableSync {
         // A leader that refuses is usually still fetching, and each member's own copy would share that route.
         let leader_end = time + runtime.environment.timing.get_round_timeout() * 2;
         let leader = leader.filter(|_| {
-            is_idle && !is_moving && is_later && !runtime.environment.poll_deadline(Timer::SpareTableFetch, leader_end)
+            is_idle
+                && !is_moving
+                && is_later
+                && !runtime.environment.poll_deadline(Timer::SpareTableFetch, leader_end)
         });
         let base = self.decided[0].as_ref().map(|base| base.get_digest().to_prefix());
         for (id, _) in self.lacking.iter().copied() {

@@ -290,7 +290,10 @@ impl EvictionMonitor {
             !configuration.get_sites(mesh, *region).can_store_table(mesh, &|node| unresponsive.contains(node))
         };
         self.trigger = match () {
-            _ if !stalled_regions.iter().all(is_blocked) || silent != unresponsive || next == *configuration => {
+            _ if !stalled_regions.iter().all(is_blocked)
+                || silent != unresponsive
+                || next == *configuration =>
+            {
                 RoundTrigger::None
             }
             // One site returns in each round, so scheduled rounds alone would flood a configuration in several cycles.
