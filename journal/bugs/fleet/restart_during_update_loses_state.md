@@ -20,6 +20,7 @@ A device switched early only once all its responsive neighbors had. That covered
 | A device whose stored state belongs to the old manifest starts under that one, and resumes the update. It binds no cycle meanwhile, since it cannot know when the others switch. | a blackout |
 | A device whose latest decision is unsaved does not switch by its timer. After the timer it follows one neighbor, since it may have missed the decision that saved the state. | a partition, or power that returns over minutes |
 | Nor does a device that lacks the decision of its latest outcome, as outside the committees, or has lost contact with the log since it stored the manifest. If the log had stopped before, the timer counts, since that manifest may be the repair. | every outage: I had wrongly assumed that all devices hold the decisions |
+| A device that the kept links do not connect to a quorum of the council switches by its timer, and one with a copied manifest at once. | devices whose links all change: my first version made them wait for ever |
 | None of them applies if the next manifest continues no state, as an epoch or a plan that raises every `state_version`. | a log that can never go on |
 
 Resuming is safe, since a device reports to the new log only after a durable write under the new manifest. A stored state of the old one therefore proves that it has promised nothing.
@@ -33,8 +34,8 @@ The wait has no bound, and needs none: the operator's way to end it is the same 
 
 ## What is left
 
-Three coincidences can still end in `state_lost`, whose message names the remedy. No answer is wrong in them.
-While the old log is stopped and unsaved, a device may switch that was cut off before both the manifest and the binding round reached it, or is corrupt, or has lost the old manifest's file. Its neighbors follow it once their timers have expired.
+While the old log is stopped and unsaved, a device can still switch, and its neighbors follow once their timers have expired. The answers are then `state_lost`, which names the remedy, and none is wrong.
+That takes a manifest that is submitted or copied during the outage, a corrupt device, or the loss of the old manifest's file. The first is deliberate: such a manifest may be the only repair of a log whose state is saved, and a device outside the committees cannot tell the two cases apart.
 
 ## An epoch cannot keep the state
 

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
-use crate::distribution::{Readiness, StateHandover, UpdateError, UpdateStatus};
+use crate::distribution::{Readiness, StateHandover, UpdateError, UpdateStatus, can_follow_council};
 use crate::link::LinkEvent;
 use crate::manifest::{DecidedCouncil, ManifestHeader, SignedManifest, StageSpec};
 use crate::protocol::Protocol;
@@ -97,9 +97,12 @@ impl Agent {
                 next.get_epoch_version() > running_version || agent.misreads_log(next, switch_time)
             });
             agent.distribution.set_council_abandoned(&header, is_abandoned);
-            let keeps_state =
-                next.as_ref().is_some_and(|next| next.keeps_state_of(agent.get_mesh().get_manifest()));
-            if keeps_state && !is_abandoned {
+            let (mesh, council) = (agent.get_mesh(), &agent.protocol.runtime.get_configuration().council);
+            let has_handover = next.as_ref().is_some_and(|next| {
+                next.keeps_state_of(mesh.get_manifest())
+                    && can_follow_council(mesh, next, agent.get_node(), council)
+            });
+            if has_handover && !is_abandoned {
                 agent.distribution.set_state_handover(match is_resumed {
                     true => StateHandover::Resumed,
                     false if agent.is_log_running(now) => StateHandover::Running,

@@ -5,6 +5,7 @@
 //! did, needs no wall clock, and cannot be brought forward or held back by one neighbor.
 
 mod download;
+mod handover;
 mod message;
 mod readiness;
 mod summary;
@@ -15,6 +16,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use self::download::{Download, WINDOW_SIZE};
+pub(crate) use self::handover::{StateHandover, can_follow_council};
 pub use self::message::TransferMessage;
 pub use self::readiness::{Readiness, ReadinessError};
 pub use self::summary::ManifestSummary;
@@ -99,17 +101,6 @@ enum Phase {
     },
 }
 
-/// How the running log stood when this device stored a manifest that continues its state.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum StateHandover {
-    /// It was deciding, so it may decide a binding round of which an outage keeps this device unaware.
-    Running,
-    /// It had stopped, and the manifest may be its repair.
-    Stopped,
-    /// An earlier boot has stored the manifest, so the other devices may switch at any time.
-    Resumed,
-}
-
 struct Update {
     header: ManifestHeader,
     /// When the header arrived, or when the download last resumed.
@@ -117,7 +108,7 @@ struct Update {
     progress_time: Instant,
     /// Whether the manifest starts without the running council, which must then decide nothing more.
     abandons_council: bool,
-    /// It is known once the manifest is stored, if that continues the state of some stage.
+    /// It is known once the manifest is stored, if that continues the state of some stage and this device [`can_follow_council`].
     handover: Option<StateHandover>,
     phase: Phase,
 }

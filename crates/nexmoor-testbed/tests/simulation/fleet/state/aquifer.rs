@@ -152,6 +152,25 @@ fn a_partition_that_stops_the_log_beyond_the_switch_does_not_lose_the_state() {
 }
 
 #[test]
+fn devices_that_keep_no_link_to_the_others_switch_without_a_neighbor_to_follow() {
+    let mut scenario = create_scenario("direct");
+    let mut run = Run::new(&scenario, 2);
+    let (moved, links) = ([NodeId(20), NodeId(21)], &mut scenario.deployment.links);
+    for link in
+        links.iter_mut().filter(|link| moved.contains(&link.nodes[0]) != moved.contains(&link.nodes[1]))
+    {
+        link.nodes = link.nodes.map(|node| if moved.contains(&node) { node } else { NodeId(node.0 - 15) });
+    }
+    run.run_until(2, 20.0);
+    submit_update(&mut run.simulation, &scenario.deployment, 20);
+    run.run_until(2, 40.0);
+    moved
+        .iter()
+        .for_each(|device| add_fault(&mut run.simulation, FaultKind::Crash, device.0, 2.0 * PERIOD_S));
+    assert_state_is_kept(run, 7);
+}
+
+#[test]
 fn a_manifest_that_sets_the_state_does_not_wait_for_a_stopped_log() {
     let mut scenario = create_scenario("direct");
     let mut run = start_update_before_binding_round(&scenario);

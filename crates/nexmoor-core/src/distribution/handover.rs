@@ -1,0 +1,35 @@
+//! What a switch waits for if the next manifest continues the stages' state, which only the running log can save.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use crate::manifest::Committee;
+use crate::{Manifest, Mesh, NodeId};
+
+/// How the running log stood when this device stored a manifest that continues its state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StateHandover {
+    /// It was deciding, so it may decide a binding round of which an outage keeps this device unaware.
+    Running,
+    /// It had stopped, and the manifest may be its repair.
+    Stopped,
+    /// An earlier boot has stored the manifest, so the other devices may switch at any time.
+    Resumed,
+}
+
+/// Returns whether the links that `next` keeps connect `node` to a quorum of `council`. Otherwise no neighbor would tell it
+/// that they have switched, and its own switch would make none of them follow.
+pub(crate) fn can_follow_council(mesh: &Mesh, next: &Manifest, node: NodeId, council: &Committee) -> bool {
+    let next_nodes = mesh.get_manifest().map_nodes(next);
+    let links = next.links.iter().map(|link| link.nodes.map(Some));
+    let next_links =
+        BTreeSet::from_iter(links.flat_map(|[first, second]| [[first, second], [second, first]]));
+    let (mut reached, mut pending) = (BTreeSet::from([node]), Vec::from([node]));
+    while let Some(node) = pending.pop() {
+        for neighbor in mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node) {
+            let is_kept = next_links.contains(&[node, neighbor].map(|end| next_nodes[end.to_index()]));
+            pending.extend((is_kept && reached.insert(neighbor)).then_some(neighbor));
+        }
+    }
+    council.members.iter().filter(|member| reached.contains(member)).count() >= council.quorum.into()
+}
