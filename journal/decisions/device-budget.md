@@ -62,6 +62,16 @@ A replica appended and synced its log for each delivery report: about 100 pages 
 The other 4.9 MB grow by 2.15 bytes for each byte of the manifest. The next steps are to serve the signed manifest from the disk (1.2 MB), and to generate the OpenAPI document at build time (0.3 MB of code, and 0.6 MB of heap that the allocator keeps).
 I did not measure what `"z"` costs in CPU time.
 
+I did not take these steps. They would bring an idle agent to about the target, and leave a member 1.5 MB above it. A manifest on the disk can also get a bad block just when a neighbor needs it.
+
 ## Measurements
 
-`benchmarks/device_budget.py` ran 1,000 processes, whose regions are as large as at 4,000. The run of 4,000 processes is still open: the shared machine had neither the disk space nor the idle cores. docs/performance.md has the figures, to which the planner's constants are fitted.
+`benchmarks/device_budget.py` gave these GB a year. The runs differ in size, so they do not isolate the cost of the copies at the busiest device.
+
+| run | median | 99th percentile | busiest | the same three with valves |
+| --- | --- | --- | --- | --- |
+| two copies, 1,000 processes, whose regions are as large as at 4,000 | 3.1 | 11.5 | 16 | 5.8, 19, 34 |
+| four copies, 400 processes in one region | 5.7 | 15.2 | 15.7 | 11.1, 28.1, 28.4 |
+
+The planner's constants are fitted to the second. In the first, the busiest device wrote up to 1.8 times what the planner predicted, which is why the manual advises twice the prediction.
+The run of 4,000 processes is still open: the shared machine had neither the disk space nor the idle cores.

@@ -47,3 +47,15 @@ fewer than 3. Jacobi's spectral radius is 0.928, or 0.99960 for `steady`. It tak
 
 Adjacent corrupt pairs were expected on every topology. In the denser ones almost every link is in a triangle, whose third
 device would have two corrupt neighbors, so the placement finds few pairs or none there.
+
+## Binding answers that follow a later round
+
+An iteration can end after a later round has given its first answers. The recorder used to omit such a binding answer, since a checker requires that settled rounds never decrease. So the heads that a ledger stores were not verified in those cycles.
+
+| option | verdict |
+| --- | --- |
+| an ordinary `answer` line for each | An independent checker reports a false violation once the later round has settled the same stage. |
+| a new type of line for each | An independent checker ignores them all, and counts their devices as late. |
+| **an `answer` with `is_late` where the order holds, and otherwise a `superseded_answer`** | chosen: `nexmoor check` verifies the value, the inputs and the upstream stage of both |
+
+The order holds if the same recorder has written the upstream stage's line of that round, and no later round has settled the stage. The fault search no longer needs its second pass, which had ignored both rules of order.

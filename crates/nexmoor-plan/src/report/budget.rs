@@ -19,13 +19,13 @@ const MEMORY_PER_RECORD_BYTES: f64 = 3000.0;
 /// The CPU time of a cycle at an ordinary device, and what a member adds: in any mesh, and for each device of its region.
 const CPU_MS: [f64; 3] = [16.0, 150.0, 0.07];
 /// The pages that an ordinary device writes in a cycle, and those that a member adds apart from tables.
-const PAGE_COUNTS: [f64; 2] = [7.5, 8.0];
+const PAGE_COUNTS: [f64; 2] = [13.5, 15.5];
 /// The pages that a claim and its report add at their device, and that the reports add at a replica.
-const VALVE_PAGE_COUNTS: [f64; 2] = [6.0, 16.0];
+const VALVE_PAGE_COUNTS: [f64; 2] = [12.5, 17.0];
 /// A table's bytes for each device, and for each of its input fields.
 const RECORD_BYTES: [f64; 2] = [8.0, 2.0];
-/// A member writes a table to both slots, and to its archive.
-const TABLE_COPY_COUNT: f64 = 3.0;
+/// A member writes a table twice to each slot, and once to its archive.
+const TABLE_COPY_COUNT: f64 = 5.0;
 
 /// What one agent needs.
 #[derive(Clone, Debug, Serialize)]
