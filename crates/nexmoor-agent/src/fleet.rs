@@ -335,13 +335,10 @@ impl Fleet {
         let (key, next) = (self.identity.recovery_key, newest.mesh.get_manifest());
         let version = find_stored_version(stored_state)
             .filter(|version| *version < next.version && next.workflow.has_state())?;
-        // An operator copies a manifest to a device that no neighbor can make switch.
-        let installed = installed
-            .read_signed_manifest(&key)
-            .ok()
-            .filter(|signed| signed.get_header().version < next.version)?;
-        let signed = Some(installed)
-            .filter(|signed| signed.get_header().version == version)
+        let signed = [installed, &self.directory]
+            .into_iter()
+            .filter_map(|directory| directory.read_signed_manifest(&key).ok())
+            .find(|signed| signed.get_header().version == version)
             .or_else(|| read_archived_manifest(self.directory.get_path().into(), key, version))?;
         let previous = RunnableManifest::build(Arc::new(signed), &self.registry).ok()?;
         should_resume_update(stored_state, &previous.mesh, next, unix_time).then_some(previous)

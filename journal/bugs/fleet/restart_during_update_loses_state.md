@@ -20,7 +20,7 @@ A device switched early only once all its responsive neighbors had. That covered
 | A device whose stored state belongs to the old manifest starts under that one, and resumes the update. It binds no cycle meanwhile, since it cannot know when the others switch. | a blackout |
 | A device whose latest decision is unsaved does not switch by its timer. After the timer it follows one neighbor, since it may have missed the decision that saved the state. | a partition, or power that returns over minutes |
 | Nor does a device that lacks the decision of its latest outcome, as outside the committees, or has lost contact with the log since it stored the manifest. If the log had stopped before, the timer counts, since that manifest may be the repair. | every outage: I had wrongly assumed that all devices hold the decisions |
-| A device that the kept links do not connect to a quorum of the council switches by its timer, and one with a copied manifest at once. | devices whose links all change: my first version made them wait for ever |
+| A device that the kept links do not connect to a quorum of the council switches by its timer. | devices whose links all change: my first version made them wait for ever |
 | None of them applies if the next manifest continues no state, as an epoch or a plan that raises every `state_version`. | a log that can never go on |
 
 Resuming is safe, since a device reports to the new log only after a durable write under the new manifest. A stored state of the old one therefore proves that it has promised nothing.
@@ -30,12 +30,13 @@ The wait has no bound, and needs none: the operator's way to end it is the same 
 | --- | --- |
 | hold the binding rounds for the whole update | It skips cycles, and misses an update that begins just after a binding round. |
 | carry the unsaved round into the new log | Its results need the old regions, phases and committees, so one site would have to recompute the whole mesh. |
+| run a manifest that was copied into the device directory at once | On real agents whose directories the planner had rewritten, a blackout lost the state in three runs of three. |
 | a longer bound on the wait | Any bound is shorter than some outage. |
 
 ## What is left
 
 While the old log is stopped and unsaved, a device can still switch, and its neighbors follow once their timers have expired. The answers are then `state_lost`, which names the remedy, and none is wrong.
-That takes a manifest that is submitted or copied during the outage, a corrupt device, or the loss of the old manifest's file. The first is deliberate: such a manifest may be the only repair of a log whose state is saved, and a device outside the committees cannot tell the two cases apart.
+That takes a manifest that is submitted during the outage, a corrupt device, or the loss of the old manifest's file. The first is deliberate: such a manifest may be the only repair of a log whose state is saved, and a device outside the committees cannot tell the two cases apart.
 
 ## An epoch cannot keep the state
 
@@ -44,4 +45,4 @@ Continuing would silently omit that water from the balances and heads. An operat
 
 ## Tests
 
-`crates/nexmoor-testbed/tests/simulation/fleet/state/aquifer.rs`, from `three_devices_that_restart_during_a_manifest_update_do_not_lose_the_state` on.
+`crates/nexmoor-testbed/tests/simulation/fleet/state/aquifer.rs`, from `three_devices_that_restart_during_a_manifest_update_do_not_lose_the_state` on, and `test_a_blackout_during_a_manifest_update_keeps_the_heads_and_the_balances` in `python/tests/test_state.py`.
