@@ -91,7 +91,8 @@ pub(crate) struct OutboundRequest {
     pub threshold: Option<Threshold>,
     /// Whether the first signers vote unasked, so that they get `request` only after the hedge delay.
     pub is_eager: bool,
-    /// The committees of an anycast's recipients. The first copy for a recipient also goes to its first signers.
+    /// The committees of an anycast's recipients. The first copy of `data`, or of a request without any, also goes to the
+    /// recipient's first signers.
     pub signers: Vec<Threshold>,
     pub policy: RetryPolicy,
 }

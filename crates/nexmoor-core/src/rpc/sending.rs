@@ -152,7 +152,8 @@ impl Sender<'_> {
             Some(transport.list_first_signers(environment, threshold, *leader))
         });
         for item in &unsent {
-            match &committee {
+            // A request that follows its data asks only the leader.
+            match committee.as_ref().filter(|_| data.is_empty() || item != request) {
                 Some(signers) => transport.queue_shared_operand(signers, item),
                 None => transport.queue_item(delivery, &kept, item, false),
             }
