@@ -69,6 +69,31 @@ These were not built:
 - **Coefficients that travel ahead of the summary**, so that only a flood of 300 bytes and the decision remain. That is the only option that could reach 7.5 s. Each device would need its row of the region's inverse, and the error bound a new proof.
 - **Longer entry tags.** Each further byte adds 62 bytes to a part, or about 0.25 s by estimate, so they keep their 12 bits.
 
+## A second attempt
+
+A log of every MAC attempt on the way down (4,000 devices, seed 3) showed that 58% of the frames are acknowledgments, probes and announcements. 1.8% of those are lost, against 0.4% of the parts. So four of five link timeouts follow a lost acknowledgment.
+An oracle that delivers those frames without airtime takes a first cycle from 26.5 to 22.5 s and from 233 to 159 kB (seeds 1 to 4). But in a warm cycle the way down keeps its 10.6 s, so they matter on the way up.
+
+Every hop of over 1.8 s that I read had two frames that met at one device, usually parts of different shards. About 12% of the devices receive parts from two neighbors: from a shard's route and their own shard's tree, or from two trees.
+
+Each variant below was switched on at random in 24 runs of `valley` with 1,000 devices, together with its complement, and its effect comes from a regression on the switches and the seed. The figure is the change of the time from the proposal to the last device.
+
+| variant | effect | kept |
+| --- | --- | --- |
+| Each shard is entered at one device, which spreads the part on a tree inside the shard, so that no device has two senders | -0.2 ± 0.4 s | no |
+| Parts do not wait for the council's vote | -0.39 ± 0.17 s in three experiments, with a decision 0.7 s later | with two regions; more have distant sites that wait for the decision |
+| The offer's delta goes to the summary's signers in one multicast | -0.7 ± 0.4 s for the whole round | yes |
+| A relay sends all copies of the signatures before it checks them | -0.1 ± 0.3 s | no |
+| Critical frames at 0.7 of the usual interval | -0.6 ± 0.4 and +0.6 ± 0.4 s | no |
+| New critical data ignores a link's pause after a collision | +0.4 ± 0.3 s | no |
+| Ballots at the critical priority | +0.4 ± 0.4 s | no |
+
+On its first four seeds, the first variant looked 1.3 s faster, and I nearly kept it. Those seeds' reference runs were merely slow.
+What remains is the length of the chain. The council's eleventh member is up to 7 hops from the proposer, and the two votes cross that distance four times, in 3 s. The median device then waits for the decision, and not for its part.
+
+**A healthy region was carried after a round with a phase.** The regions' cutoff left room for twice the previous round's phases, so in `steady` it fell to 10 s. The quorum arrived at 8.3 s, the region was carried at 12.4 s, and its summary came at 12.9 s.
+Its devices settled after 86 s, and one relay sent 1.6 MB. With shards, the cutoff no longer depends on the phases. A region that really is silent then delays such a round by up to 4 s more.
+
 ## Misses and caps
 
 A retry costs about 12 s. Under a cap on each of 60 farms, the first cycle extrapolated each group's total from one tangent. Its retry then listed up to a third of the devices, and often missed again.

@@ -47,6 +47,28 @@ Under caps only the third cycle meets 45 s. The first misses its guess, so the s
 - **A fixed limit of a quarter of a region's devices.** Small meshes have wide boxes, so regions halved them. The first cycle at 1,000 devices then missed in 2 of 21 trials. The limit is now about 1,000 devices in all.
 - **One retry under caps.** If almost every cap binds, the first round extrapolates far, and the retry missed in 19 of 21 trials. A second retry finished all of them.
 
+## The guess and the critical path
+
+A first cycle's guess waited for nearly all readings, since half of them give a box that lists twice as many devices. On `ideal`, the batches were then ready at 3.5 s and the guess arrived at 5.5 s.
+First cycles of `valley` with 4,000 devices, in seconds until the slowest device:
+
+| first cycle's forecast | `ideal`, seeds 1 and 2 | Wi-SUN, seeds 1, 2, 4 to 8 and 10 to 12 | allocation's data in a summary |
+| --- | --- | --- | --- |
+| from nearly all readings | 13.2, 14.6 | mean 26.8 | about 300 B |
+| from the early batches only | | mean 27.9 on the first five, against 27.1 | 420 to 750 B |
+| **both, and a summary takes the latest** | 11, 13 | mean 27.4 | either |
+
+On Wi-SUN the slowest batch arrives after the refined guess anyway, and the differences are within the noise. Seed 3 needed a second round for two late records in both new variants.
+An early box lists about 22% of 4,000 devices, and the share grows with the inverse square root of their number. So a mesh below 3,000 devices sends no early forecast, and the limit at which a region halves its box rose from 1,000 devices in all to 1,400. A halved box covers only 1.75 standard deviations.
+
+**One miss repeated itself in every later cycle.** At 10,000 devices and in `field`, warm cycles took a phase, and I first blamed a guess from the previous round that was too narrow. But the late regions' requests for a summary were 20 bytes shorter than the others: they had no guess at all.
+If only some regions have the forecast's guess, those send no pre-aggregation and the others no reduction. The root then had neither a total nor a sketch, and stored no prediction. So the next round's late regions had no guess either, and did not wait for one, since a conclusion existed.
+The root now predicts from the guess itself in that case, and a summary waits whenever it has no guess of its own.
+
+**Three columns on `steady`, again.** With the limit of 40 rows lifted, the proposal came 7 s later in a warm cycle and the rest took 6 s less: 27 against 28 s, and 36 against 36 s in the first cycle (seed 1). The limit stays.
+
+**Caps.** With a cap on each farm at 0.8 to 1.3 or at 0.7 to 1.0 times its proportional share, `speculation_hits` needs exactly one retry in 40 of 40 first cycles, and none in 36 of 36 later ones. Without any forecast, those caps cost at least one phase in every cycle.
+
 ## Hit rates
 
 `speculation_hits` replays a scenario's readings without a network, so it shows no effect of lost messages or carried regions. Rounds that need no phase, for 4,000 devices:

@@ -78,9 +78,11 @@ fn is_first_cycle(runtime: &Runtime) -> bool {
 /// Returns whether the summary of a full poll waits for the root's guess, which it does for a few seconds if the previous round
 /// supplies no `own_guess`.
 pub(crate) fn poll_guess_wait(runtime: &mut Runtime, own_guess: &Guess) -> bool {
-    let (position, lead) = (runtime.environment.get_cycle_position(), compute_early_lead(&runtime.environment));
+    let (position, lead) =
+        (runtime.environment.get_cycle_position(), compute_early_lead(&runtime.environment));
     // The last forecast has to reach the root, and the guess this site.
-    let end = position.window + (lead * 6 / 5).max(lead / 3 + runtime.environment.timing.get_crossing_time() * 2);
+    let end =
+        position.window + (lead * 6 / 5).max(lead / 3 + runtime.environment.timing.get_crossing_time() * 2);
     has_forecasts(&runtime.environment)
         && own_guess.stages.is_empty()
         && !position.is_in_window

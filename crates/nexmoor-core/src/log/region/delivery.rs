@@ -294,8 +294,18 @@ impl DraftSender {
                 };
                 let data = Vec::from_iter(self.offered.clone());
                 // The signers get the delta while their leader still receives it.
-                let signers = sites.0.iter().map(|site| Threshold::for_region_value(&mesh, site)).filter(|_| !data.is_empty()).collect();
-                OutboundRequest { policy, data, signers, ..OutboundRequest::new(Audience::Any, members, item) }
+                let signers = sites
+                    .0
+                    .iter()
+                    .map(|site| Threshold::for_region_value(&mesh, site))
+                    .filter(|_| !data.is_empty())
+                    .collect();
+                OutboundRequest {
+                    policy,
+                    data,
+                    signers,
+                    ..OutboundRequest::new(Audience::Any, members, item)
+                }
             },
         );
         self.summarizer = call.get_target().or(previous);

@@ -24,6 +24,9 @@ use crate::wire::{
 };
 use crate::{Instant, NodeId, ZoneId};
 
+/// With fewer regions, every site is near the council, and no distant one waits for a decision that the parts have delayed.
+const MIN_YIELDING_REGION_COUNT: usize = 3;
+
 /// One part of an outcome on its way.
 struct Part {
     outcome: Outcome,
@@ -173,7 +176,8 @@ fn build_draft(
         let route =
             transport.plan_route(environment, leader.as_slice(), Delivery::Paths(PathChoice::Proven), false);
         let mut nodes = route.get_hops()[1..].iter().map(|hop| &hop.node).chain(&recipients);
-        let crosses_council = nodes.any(|node| computation.configuration.council.contains(*node));
+        let crosses_council = mesh.get_regions().len() >= MIN_YIELDING_REGION_COUNT
+            && nodes.any(|node| computation.configuration.council.contains(*node));
         let update = released
             .iter()
             .filter(|earlier| earlier.recipients == recipients)
