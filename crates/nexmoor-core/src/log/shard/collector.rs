@@ -242,6 +242,15 @@ impl ShardCollector {
             }
             self.aggregator.handle_event(Event::Heard(record.node));
         }
+        // The storing leader's hint for an empty disk would take a batch and a further trip.
+        let predicted = || self.predicted.records.iter().find(|other| other.node == record.node);
+        if let Some(earlier) = self.find_record(record.node).or_else(predicted).map(|held| held.record_version)
+            && needs_reply
+            && earlier.boot != version.boot
+            && record.ancestry.boots.is_empty()
+        {
+            self.receipts.add_hint(record.node, earlier);
+        }
         // Of two boots that list neither each other, either may be the current one.
         let is_unordered = self.pool.find_record(record.node).is_some_and(|held| {
             held.record_version.boot != version.boot && !record.ancestry.has_boot(held.record_version.boot)

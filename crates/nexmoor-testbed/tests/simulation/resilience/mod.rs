@@ -14,6 +14,7 @@ mod inputs;
 mod labels;
 mod lasting_failures;
 mod leaders;
+mod mass_outages;
 mod metastability;
 mod missing_devices;
 mod outcomes;

@@ -155,6 +155,26 @@ fn a_straggler_is_announced_and_waits_for_the_certificate_of_the_previous_batch(
 }
 
 #[test]
+fn the_fourth_batch_of_a_round_waits_for_a_proposers_request_and_its_notice_is_renewed() {
+    let mut fixture = Fixture::new(0);
+    fixture.start_full_poll(2);
+    for (node, time_s) in [(2, 23), (3, 25), (4, 27)] {
+        let table = fixture.poll_table(time_s).unwrap();
+        fixture.peers.rivals = Vec::from([(fixture.collector.get_draft().unwrap().batch, Arc::new(table))]);
+        fixture.collector.handle_certificate();
+        fixture.send_record(create_record(NodeId(node), 2, 19));
+    }
+    let renewal_s = 29 + get_notice_lifetime(&fixture.environment).as_secs() / 2 + 1;
+    for time_s in [29, renewal_s] {
+        let actions = fixture.advance_to(time_s);
+        assert!(actions.iter().any(|action| matches!(action, Action::SendNotice(RoundTrigger::Urgent, 29_000))));
+        assert!(!actions.iter().any(|action| matches!(action, Action::StartDraft(_))));
+    }
+    fixture.collector.handle_batch_request();
+    assert_eq!(fixture.poll_table(renewal_s).as_ref().map(list_sequences), Some([2; 5].into()));
+}
+
+#[test]
 fn a_later_member_passes_records_on_and_takes_them_back_when_the_leader_fails() {
     let mut fixture = Fixture::new(1);
     let first = fixture.members[0];
