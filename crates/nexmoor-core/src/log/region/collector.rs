@@ -314,10 +314,11 @@ impl Collector {
     }
 
     /// Returns whether the announced batch may close. While an outage holds up the round, batches would use up the signers' limit, and
-    /// leave none for the last devices to return. So the later ones wait until a proposer asks.
+    /// leave none for the last devices to return. So the later ones wait until a proposer asks, or for a timeout that doubles.
     fn poll_batch_request(&self, context: &Context<'_>, actions: &mut Actions) -> bool {
         let Attempt { batch_count, is_requested, announced_trigger, .. } = self.attempt;
-        let timeout = context.environment.timing.get_round_timeout();
+        let timeout = get_notice_lifetime(context.environment)
+            * (2 << batch_count.saturating_sub(UNREQUESTED_BATCH_COUNT).min(4));
         batch_count < UNREQUESTED_BATCH_COUNT
             || is_requested
             || announced_trigger == RoundTrigger::None

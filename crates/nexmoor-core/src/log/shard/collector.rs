@@ -244,7 +244,8 @@ impl ShardCollector {
         }
         // The storing leader's hint for an empty disk would take a batch and a further trip.
         let predicted = || self.predicted.records.iter().find(|other| other.node == record.node);
-        if let Some(earlier) = self.find_record(record.node).or_else(predicted).map(|held| held.record_version)
+        if let Some(earlier) =
+            self.find_record(record.node).or_else(predicted).map(|held| held.record_version)
             && needs_reply
             && earlier.boot != version.boot
             && record.ancestry.boots.is_empty()

@@ -5,7 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::gathering::{Action, Context, Gathering, RegionStatus};
-use super::notices::RESTART_SPREAD;
+use super::notices::{HeldNotice, RESTART_SPREAD};
 use super::proposal::build_proposal;
 use super::regions::{describe_region, find_passed_proposer, request_full_poll, request_summary};
 use super::scheduler::Plan;
@@ -120,12 +120,29 @@ impl Drafter {
                 .saturating_sub(environment.timing.get_crossing_time());
             held.arrival.min(Instant(environment.now.0.saturating_sub(age.as_micros() as u64)))
         };
+        // A leader asks its absent devices again when a link returns, and has nothing to announce until they answer.
+        let (environment, link_time) = (&runtime.environment, runtime.transport.get_recovery_time());
+        let link_ms =
+            environment.get_mesh_time().saturating_sub(environment.now - link_time).as_millis() as u64;
+        let is_outdated = |held: &&HeldSummary| {
+            held.summary.batch.is_some_and(|header| header.closed_ms < link_ms)
+                && held
+                    .summary
+                    .membership
+                    .absent
+                    .iter()
+                    .any(|node| runtime.transport.is_reachable(environment, node))
+        };
+        let expected_notice =
+            (plan.is_full_poll && mesh.has_collecting_sites() && selected.iter().flatten().any(is_outdated))
+                .then(|| (RoundTrigger::Background, link_time + environment.timing.get_round_time()));
         let context = Context {
             plan: plan.clone(),
             trigger: if plan.is_scheduled { RoundTrigger::None } else { trigger },
             regions: mesh.get_regions().iter().zip(&selected).map(describe).collect(),
             notices: notices
                 .map(|held| (held.notice.trigger, get_notice_expiry(&runtime.environment, held)))
+                .chain(expected_notice)
                 .collect(),
             recovery_time: recoveries.map(find_recovery_time).max(),
             is_rival: find_passed_proposer(runtime).is_some(),
@@ -174,14 +191,14 @@ impl Drafter {
 
     /// Answers each notice and each renewal once. A leader closes its first batches of a round without that.
     fn request_batches(&mut self, runtime: &mut Runtime, summaries: &Summaries) {
-        let has_batch = |region| {
-            summaries
+        let may_be_held = |held: &&HeldNotice| {
+            let mut batches = summaries
                 .list_summaries()
-                .any(|held| held.summary.region == region && held.summary.batch.is_some())
+                .filter(|other| other.summary.region == held.notice.region)
+                .filter_map(|other| other.summary.batch);
+            held.renewal_time > held.start || batches.any(|header| header.depth > 0)
         };
-        for held in
-            summaries.list_notices().filter(|held| !held.is_fulfilled && has_batch(held.notice.region))
-        {
+        for held in summaries.list_notices().filter(|held| !held.is_fulfilled).filter(may_be_held) {
             if self.answered_notices.insert(held.leader, held.renewal_time) != Some(held.renewal_time) {
                 let body = RequestBody::Heartbeat { round: runtime.get_next_round() };
                 let request = runtime.sign_request(Digest::default(), body);

@@ -1,13 +1,14 @@
 //! Many devices of a mesh with shards fail and return. See `journal/decisions/recovery-rounds.md`.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_testbed::fault::FaultKind;
 
 use super::shards::create_shards;
-use super::{PERIOD_S, WINDOW_S, assert_total, find_ordinary_device, has_binding_answers, start_settled_mesh};
+use super::{PERIOD_S, WINDOW_S, assert_total, has_binding_answers, start_settled_mesh};
 use crate::schedules::{SETTLE_S, drop_items, get_total, inject_fault};
 
 #[test]
@@ -26,14 +27,21 @@ fn the_round_that_confirms_the_boots_after_a_blackout_counts_the_readings_that_t
 fn a_collecting_leader_gives_an_empty_disk_the_hint_of_its_entry() {
     let mut simulation = start_settled_mesh(&create_shards());
     let mesh = simulation.get_mesh().clone();
-    let (victim, sites) = (find_ordinary_device(&mesh, 0), mesh.get_first_configuration().regions[0].clone());
-    let leader = mesh.get_first_configuration().collecting_sites[&mesh.get_node_shard(victim)].members[0];
-    assert!(leader != victim && !sites.contains(leader));
+    let configuration = mesh.get_first_configuration();
+    let get_sites = |node| configuration.get_sites(&mesh, mesh.get_node_region(node));
+    let get_leader = |node| configuration.collecting_sites[&mesh.get_node_shard(node)].members[0];
+    let is_ordinary = |node: &NodeId| {
+        get_leader(*node) != *node
+            && [*node, get_leader(*node)].iter().all(|other| !get_sites(*node).contains(*other))
+    };
+    let victim = mesh.get_nodes().find(is_ordinary).unwrap();
+    let (leader, sites) = (get_leader(victim), get_sites(victim).clone());
     let hint_count = Arc::new(AtomicUsize::new(0));
     let observed = hint_count.clone();
     drop_items(&mut simulation, move |item| {
         let Item::Request(signed) = item else { return false };
-        let has_hint = matches!(&signed.content.body, RequestBody::Received { hints, .. } if !hints.is_empty());
+        let has_hint =
+            matches!(&signed.content.body, RequestBody::Received { hints, .. } if !hints.is_empty());
         observed.fetch_add((has_hint && signed.content.author == leader).into(), Ordering::Relaxed);
         has_hint && sites.contains(signed.content.author)
     });

@@ -164,10 +164,12 @@ fn the_fourth_batch_of_a_round_waits_for_a_proposers_request_and_its_notice_is_r
         fixture.collector.handle_certificate();
         fixture.send_record(create_record(NodeId(node), 2, 19));
     }
-    let renewal_s = 29 + get_notice_lifetime(&fixture.environment).as_secs() / 2 + 1;
-    for time_s in [29, renewal_s] {
+    let renewal_s = 28 + get_notice_lifetime(&fixture.environment).as_millis().div_ceil(2000) as u64;
+    for time_s in [28, renewal_s] {
         let actions = fixture.advance_to(time_s);
-        assert!(actions.iter().any(|action| matches!(action, Action::SendNotice(RoundTrigger::Urgent, 29_000))));
+        assert!(
+            actions.iter().any(|action| matches!(action, Action::SendNotice(RoundTrigger::Urgent, 28_000)))
+        );
         assert!(!actions.iter().any(|action| matches!(action, Action::StartDraft(_))));
     }
     fixture.collector.handle_batch_request();
