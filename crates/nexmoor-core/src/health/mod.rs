@@ -205,7 +205,9 @@ impl Health {
         // Devices that restart together would otherwise report to the storing leader while it gathers their records.
         let boot_end = self.boot_time + runtime.environment.timing.get_round_timeout();
         let is_paused = poll_pause(runtime, is_binding_round_complete)
-            || (!is_confirmed && !runtime.environment.poll_deadline(Timer::HealthReportDelay, boot_end));
+            || (!is_confirmed
+                && runtime.environment.mesh.has_collecting_sites()
+                && !runtime.environment.poll_deadline(Timer::HealthReportDelay, boot_end));
         match self.phase {
             _ if is_paused => self.phase = Phase::AwaitingRound,
             Phase::Sampled(cycle) if cycle == position.cycle => self.send_report(runtime),

@@ -29,6 +29,10 @@ impl Receipts {
         self.hints.insert(node, record_version);
     }
 
+    pub fn count_receipts(&self) -> usize {
+        self.sequences.len()
+    }
+
     /// Returns when the next reply is sent, if there is one.
     pub fn find_due_time(&self) -> Option<Instant> {
         (!self.sequences.is_empty() || !self.hints.is_empty()).then_some(self.earliest_time)

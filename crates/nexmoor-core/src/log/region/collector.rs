@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 use super::context::{Action, Actions, Context};
 use super::full_poll::{FullPoll, Source, list_heard_elsewhere};
 use super::intake::{Delivery, Intake};
-use super::triggers::{DeviceBudgets, Request, Triggers, get_batch_limit};
+use super::triggers::{DeviceBudgets, Request, Triggers, get_batch_limit, has_new_input};
 use crate::aggregator::{self, Aggregator, Event, State};
 use crate::crypto::Digest;
 use crate::log::batches::unite_tables;
@@ -109,6 +109,18 @@ fn has_same_content(context: &Context<'_>, first: &Table, second: &Table) -> boo
     first.get_entries().iter().map(get_content).eq(second.get_entries().iter().map(get_content))
 }
 
+/// Returns whether the client that waits in `record` is served by the latest round, which has an earlier record with the same
+/// content. After an outage, a region of several shards has such a record in nearly every round.
+fn is_served(context: &Context<'_>, record: &Record) -> bool {
+    record.trigger == RoundTrigger::Urgent
+        && context.get_mesh().get_region_shards(context.region).len() > 1
+        && context.find_entry(record.node).is_some_and(|entry| {
+            (entry.record_round, entry.record_version.boot, entry.accused, entry.is_faulty)
+                == (context.latest.round, record.record_version.boot, record.accused, false)
+                && !has_new_input(entry, record)
+        })
+}
+
 /// Returns the next table from `rivals` and `records`, for a batch that closes now.
 fn build_table<'a>(
     context: &Context<'_>,
@@ -183,7 +195,8 @@ impl Collector {
         if context.base.is_some() && !core::mem::replace(&mut self.attempt.is_checked, true) {
             self.intake.check_pool(context);
             // These records have already waited for others.
-            for record in Vec::from_iter(self.intake.pool.list_records().cloned()) {
+            let records = self.intake.pool.list_records().filter(|record| !is_served(context, record));
+            for record in Vec::from_iter(records.cloned()) {
                 self.charge_record(context, &record, self.intake.last_arrival);
             }
         }
@@ -493,6 +506,7 @@ impl Collector {
         let united = build_table(context, merged, [].into_iter())?;
         let is_applied = |(_, chunk): &&(ChunkId, Chunk)| {
             !merged.is_empty()
+                && mesh.has_collecting_sites()
                 && chunk
                     .list_records()
                     .all(|record| !united.get_entry(mesh, record.node).admits_record(record))

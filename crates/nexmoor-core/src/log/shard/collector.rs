@@ -23,6 +23,8 @@ use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// A silent leader holds back this many records from its signers. More would delay the batch.
 const MAX_HELD_COUNT: usize = 2 * CHUNK_SIZE;
+/// For each this many receipts in a reply, the next one waits a further interval.
+const RECEIPT_BURST_COUNT: usize = 6;
 /// Only the end of a poll closes a batch while this many wait for their confirmation.
 const MAX_UNCONFIRMED_COUNT: usize = 2;
 
@@ -587,7 +589,9 @@ impl ShardCollector {
         self.drop_stream(context);
         match self.receipts.find_due_time() {
             Some(time) if time <= now => {
-                let (recipients, body) = self.receipts.take_reply(now, context.receipt_interval);
+                // In a burst of records, each reply keeps the leader from receiving.
+                let factor = (1 + self.receipts.count_receipts() / RECEIPT_BURST_COUNT).min(3) as u32;
+                let (recipients, body) = self.receipts.take_reply(now, context.receipt_interval * factor);
                 actions.push(Action::SendReceipts(recipients, body));
             }
             time => actions.extend(time.map(|time| Action::ArmTimer(Timer::RecordReceipt, time))),

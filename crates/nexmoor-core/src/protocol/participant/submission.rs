@@ -80,7 +80,10 @@ impl Participant {
                 Action::Publish(members, handling) => {
                     let Some(item) = self.build_record_item(handling) else { continue };
                     let id = Digest::compute("record topic", &(self.client.get_record_version(), &members));
-                    let response_time = runtime.environment.timing.get_timeout(0);
+                    // A whole shard may have restarted, and a repetition would lengthen the queues to its leader.
+                    let is_burst = !draft.is_confirmed && runtime.environment.mesh.has_collecting_sites();
+                    let response_time =
+                        runtime.environment.timing.get_timeout(0) * if is_burst { 3 } else { 1 };
                     runtime.rpc.publish_topic(Topic::Record, id, || OutboundRequest {
                         policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
                         ..OutboundRequest::new(Audience::Any, members, item)

@@ -9,7 +9,7 @@ use nexmoor_testbed::fault::FaultKind;
 
 use super::shards::create_shards;
 use super::{PERIOD_S, WINDOW_S, assert_total, has_binding_answers, start_settled_mesh};
-use crate::schedules::{SETTLE_S, drop_items, get_total, inject_fault};
+use crate::schedules::{SETTLE_S, drop_items_if_sent, get_total, inject_fault};
 
 #[test]
 fn the_round_that_confirms_the_boots_after_a_blackout_counts_the_readings_that_the_clients_repeat() {
@@ -38,7 +38,7 @@ fn a_collecting_leader_gives_an_empty_disk_the_hint_of_its_entry() {
     let (leader, sites) = (get_leader(victim), get_sites(victim).clone());
     let hint_count = Arc::new(AtomicUsize::new(0));
     let observed = hint_count.clone();
-    drop_items(&mut simulation, move |item| {
+    drop_items_if_sent(&mut simulation, move |item| {
         let Item::Request(signed) = item else { return false };
         let has_hint =
             matches!(&signed.content.body, RequestBody::Received { hints, .. } if !hints.is_empty());
