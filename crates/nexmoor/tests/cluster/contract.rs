@@ -173,7 +173,10 @@ impl Grid {
             {
                 let result = (answer.value, answer.absent, answer.binding_cycle);
                 assert_eq!(*results.entry(answer.round).or_insert_with(|| result.clone()), result);
-                assert!(latest_rounds.insert(answer.node, answer.round) <= Some(answer.round));
+                // A late binding answer does not replace the device's current one.
+                if !answer.is_late {
+                    assert!(latest_rounds.insert(answer.node, answer.round) <= Some(answer.round));
+                }
             }
         }
         assert!(!results.is_empty());
