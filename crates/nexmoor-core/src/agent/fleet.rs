@@ -35,6 +35,7 @@ pub fn should_resume_update(
     next.keeps_state_of(manifest)
         && StoredState::decode_index(stored_state).is_some_and(|index| index.digest == previous.get_digest())
         && next.check_history(manifest).is_ok()
+        && !next.forgets_lost_devices(manifest)
         && !next.misdates_cycle(manifest, manifest.workflow.policy.locate_cycle(unix_time).0)
 }
 
@@ -86,7 +87,8 @@ impl Agent {
         self.run_protocol(now, |agent| {
             let header = *manifest.get_header();
             agent.check_manifest(&header)?;
-            if !is_resumed && !agent.distribution.has_received_manifest(&header) {
+            let is_submitted = !is_resumed && !agent.distribution.has_received_manifest(&header);
+            if is_submitted {
                 agent.protocol.runtime.store.modify_state().device.submitted_version = header.version;
             }
             agent.distribution.accept_manifest(now, manifest.clone())?;
@@ -102,7 +104,10 @@ impl Agent {
                 next.keeps_state_of(mesh.get_manifest())
                     && can_follow_council(mesh, next, agent.get_node(), council)
             });
-            if has_handover && !is_abandoned {
+            // The operator hands a manifest to a device without neighbors because none of its present links serves.
+            if is_submitted && !agent.slots.neighbors.iter().any(|node| agent.is_neighbor_responsive(*node)) {
+                agent.distribution.cancel_state_handover();
+            } else if has_handover && !is_abandoned {
                 agent.distribution.set_state_handover(match is_resumed {
                     true => StateHandover::Resumed,
                     false if agent.is_log_running(now) => StateHandover::Running,

@@ -64,7 +64,7 @@ pub struct UpdateStatus {
     pub held_chunk_count: u32,
     /// The number of chunks.
     pub chunk_count: u32,
-    /// When this device switches at the latest. It is known once the manifest is stored.
+    /// When this device switches, unless it waits for unsaved state. It is known once the manifest is stored.
     pub activation_time: Option<Instant>,
 }
 
@@ -260,6 +260,11 @@ impl Distribution {
     /// Sets [`Update::handover`], unless it is known.
     pub fn set_state_handover(&mut self, handover: StateHandover) {
         self.update.iter_mut().for_each(|update| update.handover = update.handover.or(Some(handover)));
+    }
+
+    /// Makes the activation delay suffice for the switch.
+    pub fn cancel_state_handover(&mut self) {
+        self.update.iter_mut().for_each(|update| update.handover = None);
     }
 
     pub fn get_state_handover(&self) -> Option<StateHandover> {

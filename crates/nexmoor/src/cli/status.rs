@@ -98,6 +98,9 @@ fn format_status(status: &StatusReport) -> String {
     if let Some(UpdateReport { version, held_chunk_count, chunk_count, activation_in_s, .. }) = &status.update
     {
         lines.push(match activation_in_s {
+            Some(0.0) => {
+                format!("update: manifest version {version} is stored; switching once the mesh has saved its state")
+            }
             Some(delay_s) => {
                 format!("update: manifest version {version} is stored; switching in {delay_s:.0} s")
             }

@@ -8,7 +8,7 @@ use nexmoor_plan::NewEpoch;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 
-use super::super::{add_fault, add_partition, submit_update};
+use super::super::{add_fault, add_link, add_partition, submit_update};
 use super::{ALLOCATION, GROUNDWATER, PERIOD_S, ROW_COUNT, Run, create_scenario};
 use crate::support::get_seeds;
 
@@ -141,6 +141,14 @@ fn devices_that_return_one_by_one_from_a_blackout_during_a_manifest_update_do_no
     assert_state_is_kept(run, 10);
 }
 
+/// The iteration ends with its cycle, so the old log must abandon it although it binds no further cycle.
+#[test]
+fn a_blackout_that_ends_an_iteration_during_a_manifest_update_does_not_lose_the_state() {
+    let mut run = start_update_before_binding_round(&create_scenario("jacobi"));
+    (0..ROW_COUNT as u32).for_each(|device| add_fault(&mut run.simulation, FaultKind::Crash, device, 1.5 * PERIOD_S));
+    assert_state_is_kept(run, 10);
+}
+
 #[test]
 fn a_partition_that_stops_the_log_beyond_the_switch_does_not_lose_the_state() {
     let mut run = start_update_before_binding_round(&create_scenario("direct"));
@@ -168,6 +176,25 @@ fn devices_that_keep_no_link_to_the_others_switch_without_a_neighbor_to_follow()
         .iter()
         .for_each(|device| add_fault(&mut run.simulation, FaultKind::Crash, device.0, 2.0 * PERIOD_S));
     assert_state_is_kept(run, 7);
+}
+
+/// The only link of device 20 that the manifest keeps is dead, so no neighbor reports the switch.
+#[test]
+fn a_device_without_a_responsive_neighbor_switches_once_the_operator_submits_the_manifest_there() {
+    let mut scenario = create_scenario("direct");
+    let mut run = Run::new(&scenario, 2);
+    let deployment = &mut scenario.deployment;
+    deployment.links.retain(|link| !link.nodes.contains(&NodeId(20)) || link.nodes.contains(&NodeId(21)));
+    (4..8).for_each(|neighbor| add_link(deployment, [neighbor, 20]));
+    run.run_until(2, 20.0);
+    let version = submit_update(&mut run.simulation, deployment, 20);
+    run.run_until(2, 30.0);
+    add_partition(&mut run.simulation, [20..21, 21..22], 10.0 * PERIOD_S);
+    add_fault(&mut run.simulation, FaultKind::Crash, 20, 2.0 * PERIOD_S);
+    run.run_until(7, 0.0);
+    assert_eq!(run.simulation.get_manifest_version(NodeId(20)), 1);
+    assert_eq!(run.simulation.submit_manifest(NodeId(20), version), Some(Ok(())));
+    assert_state_is_kept(run, 9);
 }
 
 #[test]
