@@ -22,6 +22,7 @@ A device switched early only once all its responsive neighbors had. That covered
 | Nor does a device that lacks the decision of its latest outcome, as outside the committees, or has lost contact with the log since it stored the manifest. If the log had stopped before, the timer counts, since that manifest may be the repair. | every outage: I had wrongly assumed that all devices hold the decisions |
 | A device that the kept links do not connect to a quorum of the council switches by its timer. | devices whose links all change: my first version made them wait for ever |
 | So does a device without a responsive neighbor at which the operator submits the manifest. | a kept link that is dead: a model that reviewed the rules found that the documented remedy no longer worked |
+| While the binding rounds are held, a round with a pending state still names its cycle. | an iteration that never finishes: only such rounds abandon it, so the same review found a mesh that neither switched nor bound a cycle again |
 | None of them applies if the next manifest continues no state, as an epoch or a plan that raises every `state_version`. | a log that can never go on |
 
 Resuming is safe, since a device reports to the new log only after a durable write under the new manifest. A stored state of the old one therefore proves that it has promised nothing.

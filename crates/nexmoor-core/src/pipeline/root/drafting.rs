@@ -246,7 +246,7 @@ impl Drafter {
         let mut choice = ProposalChoice {
             root_index,
             is_full_poll: plan.is_full_poll,
-            cycle: plan.cycle.filter(|_| !runtime.is_binding_held),
+            cycle: plan.cycle,
             may_keep_snapshot: context.may_keep_snapshot,
             evidence: context.evidence.clone(),
             placement: context.placement.clone(),
@@ -254,7 +254,12 @@ impl Drafter {
             absence_clock_s: runtime.absence_clock.find_reading_s(runtime.environment.now),
         };
         let contents = Vec::from_iter(selected.iter().map(|held| Some(&*(*held)?.summary)));
-        let proposal = Arc::new(build_proposal(runtime, &contents, &choice)?);
+        let mut proposal = Arc::new(build_proposal(runtime, &contents, &choice)?);
+        // A round with a pending state binds no cycle. It still names one, since only such rounds abandon an iteration.
+        let is_pending = proposal.get_header().is_some_and(|header| header.state.is_pending());
+        if runtime.is_binding_held && !is_pending && choice.cycle.take().is_some() {
+            proposal = Arc::new(build_proposal(runtime, &contents, &choice)?);
+        }
         // The first signers endorse without a request only what needs no evidence.
         if choice.evidence.is_some() {
             let plain = ProposalChoice { evidence: None, ..choice.clone() };

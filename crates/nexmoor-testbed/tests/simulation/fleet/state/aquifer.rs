@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use nexmoor_core::manifest::Setting;
+use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_plan::NewEpoch;
 use nexmoor_testbed::fault::FaultKind;
@@ -10,6 +11,7 @@ use nexmoor_testbed::scenario::Scenario;
 
 use super::super::{add_fault, add_link, add_partition, submit_update};
 use super::{ALLOCATION, GROUNDWATER, PERIOD_S, ROW_COUNT, Run, create_scenario};
+use crate::schedules::drop_items;
 use crate::support::get_seeds;
 
 fn crash_all_devices(run: &mut Run, duration_s: f64) {
@@ -141,12 +143,15 @@ fn devices_that_return_one_by_one_from_a_blackout_during_a_manifest_update_do_no
     assert_state_is_kept(run, 10);
 }
 
-/// The iteration ends with its cycle, so the old log must abandon it although it binds no further cycle.
+/// No site certifies the iteration's aggregate, so the old log must abandon it although it binds no further cycle.
 #[test]
-fn a_blackout_that_ends_an_iteration_during_a_manifest_update_does_not_lose_the_state() {
+fn an_iteration_that_never_finishes_does_not_hold_back_a_manifest_update() {
     let mut run = start_update_before_binding_round(&create_scenario("jacobi"));
-    (0..ROW_COUNT as u32).for_each(|device| add_fault(&mut run.simulation, FaultKind::Crash, device, 1.5 * PERIOD_S));
-    assert_state_is_kept(run, 10);
+    drop_items(&mut run.simulation, |item| {
+        matches!(item, Item::Request(signed)
+            if matches!(&signed.content.body, RequestBody::Reduce { commits, .. } if !commits.is_empty()))
+    });
+    assert_state_is_kept(run, 8);
 }
 
 #[test]
