@@ -10,6 +10,8 @@ The task's round, up to 16 ahead, also became the earliest round of all units at
 **Tests.** `a_task_for_a_stage_without_shard_units_is_ignored` fails without the fix. `the_round_of_a_task_ends_only_the_units_of_shards` covers a workflow with both kinds of stage.
 Three further tests in `resilience::shard_units` send a false operand, a malformed one and a future round. They settle within 30 s, with or without the fix.
 
-## Still open
+## A task of a future round
 
-A task of a future round still stops the shards' units of its host for up to 16 rounds. The host could fetch the decision before it accepts a lead of more than one round. That would delay an honest task after each round that keeps the input snapshot, and was not measured.
+Such a task still stopped the shards' units of its host for up to 16 rounds. That lead was allowed since a host gets no outcome of a round that keeps the input snapshot.
+A host now defers a task beyond the next round until an outcome shows its round. After a round that kept the snapshot, an honest task therefore starts with the first outcome, a few seconds later.
+`a_task_of_a_future_round_stops_no_later_iteration` fails without that.

@@ -22,6 +22,7 @@ So a mean that nearly cancels settles too, such as that of 0.1, 0.2 and -0.3. Ev
 
 **Cost.** For such inputs, one more phase with 67 more numbers in each aggregate. With two agents of b722bf3 among four, such a stage stayed `in_progress`; another stage, and the next round with other inputs, settled.
 
-## Still open
+## The smallest such `lasso`
 
-`cola` cannot prove 0 if a |column · target| is within rounding of `lasso`. `known_issue_cola_stays_partial_at_the_smallest_lasso_that_makes_every_element_zero` shows it.
+The check assumed a rounding error in every product, so it could not prove 0 where |column · target| equals `lasso`. It now computes that product in ball arithmetic, which has no radius if every operation is exact (`cola_settles_at_the_smallest_lasso_that_makes_every_element_zero`).
+If the exact product exceeds `lasso` by less than its rounding, the optimum is not 0, and no double has a relative bound for it. That stage stays partial.

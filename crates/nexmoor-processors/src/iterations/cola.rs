@@ -21,6 +21,7 @@ use super::mixing::{Mixer, RunningSums};
 use super::{
     Fields, MAX_DIMENSION, add_scaled, compute_dot, compute_norm, get_rounding_factor, scale_vector,
 };
+use crate::reducers::Ball;
 
 pub(super) fn build_cola(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
     let mut settings = Settings::new(mesh, spec);
@@ -139,10 +140,14 @@ impl Processor for Cola {
         sums.push(product_magnitude + fraction * (misfit_norm + compute_norm(&self.target)));
         let mut maximums = vec![column_norm];
         // A second maximum reports an element that may be 0 only by rounding.
-        let margin = self.lasso - compute_dot(&column, misfit).abs();
-        let rounding_error = 2.0 * self.get_dimension() as f64 * f64::EPSILON * column_norm * misfit_norm;
-        if self.is_misfit_of_zero(misfit) && (0.0..rounding_error).contains(&margin) {
-            maximums.push(rounding_error);
+        let products = column.iter().zip(misfit).map(|(left, right)| Ball::from(*left) * Ball::from(*right));
+        let product = products.fold(Ball::ZERO, |sum, product| sum + product);
+        let margin = Ball::from(self.lasso) - product.max(-product);
+        if self.is_misfit_of_zero(misfit)
+            && compute_dot(&column, misfit).abs() <= self.lasso
+            && margin.get_lower_bound() < 0.0
+        {
+            maximums.push(margin.get_max_magnitude());
         }
         Ok(Residual { sums, maximums })
     }

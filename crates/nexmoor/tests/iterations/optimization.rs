@@ -178,7 +178,6 @@ fn a_gossip_mean_with_a_downstream_stage_settles_if_its_inputs_nearly_cancel() {
 
 /// See `journal/bugs/solvers/iteration_zero_never_settles.md`.
 #[test]
-#[should_panic(expected = "do not settle")]
-fn known_issue_cola_stays_partial_at_the_smallest_lasso_that_makes_every_element_zero() {
+fn cola_settles_at_the_smallest_lasso_that_makes_every_element_zero() {
     assert_settles_on_zero("processor = 'cola'\ncolumn = ['a']\ntarget = [1]\nridge = 2\nlasso = 1");
 }

@@ -18,10 +18,6 @@ use crate::timer::Timer;
 use crate::wire::{Phase, StageState, UnitTask};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
-/// A task may be this many rounds ahead of the host, which gets no outcome of a round that keeps the input snapshot. A host
-/// never returns to an earlier round, so this also limits the rounds that one false task spoils.
-const MAX_ROUND_LEAD: u64 = 16;
-
 fn find_planned_host(mesh: &Mesh, shard: ZoneId) -> Option<NodeId> {
     mesh.find_shard_index(shard)?;
     mesh.get_first_configuration().get_collecting_site(mesh, shard).members.first().copied()
@@ -99,7 +95,8 @@ impl Tasks {
                 && (sites.contains(*node)
                     || configuration.get_collecting_site(mesh, task.shard).contains(*node))
         });
-        if !is_assigned || task.round.0 > known_round.0.saturating_add(MAX_ROUND_LEAD) {
+        // A host never returns to an earlier round, so a task beyond the next one waits for that round's outcome.
+        if !is_assigned || task.round > known_round.get_next() {
             return Err(Verdict::Deferred);
         }
         let key = UnitKey {

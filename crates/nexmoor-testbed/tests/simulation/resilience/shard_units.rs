@@ -16,7 +16,7 @@ use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{GROUNDWATER, SHARE, generate_with, get_answer, has_binding_answers};
 use crate::schedules::injector::Injector;
-use crate::schedules::{SETTLE_S, drop_items, edit_messages, inject_fault, observe_items, observe_messages};
+use crate::schedules::{SETTLE_S, clear_edits, drop_items, edit_messages, inject_fault, observe_items, observe_messages};
 
 const WINDOW_S: f64 = 5.0;
 
@@ -226,9 +226,8 @@ fn an_iteration_holds_back_neither_the_allocation_nor_a_later_round() {
 }
 
 /// The storing leader applies `edit` to each task that it sends, and signs the result.
-fn assert_false_tasks_change_no_answer(edit: fn(&mut UnitTask)) {
-    let scenario = create_scenario(100, "shard");
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+fn start_with_false_tasks(scenario: &Scenario, edit: fn(&mut UnitTask)) -> (Simulation, NodeId) {
+    let mut simulation = Simulation::new(scenario, 1).unwrap();
     simulation.run_until(WINDOW_S);
     let mesh = simulation.get_mesh().clone();
     let leader = mesh.get_first_configuration().regions[0].0[0].members[0];
@@ -243,6 +242,12 @@ fn assert_false_tasks_change_no_answer(edit: fn(&mut UnitTask)) {
         }
         true
     });
+    (simulation, leader)
+}
+
+fn assert_false_tasks_change_no_answer(edit: fn(&mut UnitTask)) {
+    let scenario = create_scenario(100, "shard");
+    let (mut simulation, leader) = start_with_false_tasks(&scenario, edit);
     assert_settled(&scenario, &mut simulation, Some(leader));
 }
 
@@ -262,6 +267,22 @@ fn a_task_with_a_malformed_operand_changes_no_answer() {
 #[test]
 fn a_task_of_a_future_round_changes_no_answer() {
     assert_false_tasks_change_no_answer(|task| task.round.0 += 10);
+}
+
+#[test]
+fn a_task_of_a_future_round_stops_no_later_iteration() {
+    let scenario = create_scenario(100, "shard");
+    let (mut simulation, _) = start_with_false_tasks(&scenario, |task| task.round.0 += 10);
+    let client = find_host(&simulation);
+    assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
+    clear_edits(&mut simulation);
+    let round = get_answer(&simulation, client.0, GROUNDWATER).round;
+    simulation.submit_input(client, &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    let has_settled = simulation.wait_until(2.0 * SETTLE_S, |mesh| {
+        mesh.is_settled(client) && get_answer(mesh, client.0, GROUNDWATER).round > round
+    });
+    assert!(has_settled);
+    assert_eq!(get_answer(&simulation, client.0, GROUNDWATER).method, Some("block_jacobi"));
 }
 
 /// See `journal/bugs/solvers/false_task_stops_other_units.md`.
