@@ -96,8 +96,8 @@ struct PartBuilder<'a> {
     scope: &'a OutcomeScope,
     /// The indexes of the stages that the outcome leaves out.
     omitted: &'a BTreeSet<usize>,
-    /// The indexes of the stages that have begun an iteration, and of those that read one.
-    iterated: BTreeSet<usize>,
+    /// The indexes of the stages whose results follow in an update.
+    updated: BTreeSet<usize>,
 }
 
 impl PartBuilder<'_> {
@@ -153,11 +153,11 @@ impl PartBuilder<'_> {
         }
     }
 
-    /// Returns whether `part` fits [`MAX_PART_BYTES`]. The results of iterations count apart, since they follow in an update.
+    /// Returns whether `part` fits [`MAX_PART_BYTES`]. The results that follow in an update count apart.
     fn is_small(&self, part: &OutcomePart) -> bool {
-        let is_iterated = |(index, _): &&(usize, _)| self.iterated.contains(index);
+        let is_updated = |(index, _): &&(usize, _)| self.updated.contains(index);
         let update_bytes: usize =
-            part.results.iter().filter(is_iterated).map(|result| encode_value(result).len()).sum();
+            part.results.iter().filter(is_updated).map(|result| encode_value(result).len()).sum();
         update_bytes.max(encode_value(part).len() - update_bytes) <= MAX_PART_BYTES
     }
 
@@ -210,9 +210,12 @@ fn assemble_outcomes(
     let state = computation.regions.get(&region)?;
     (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?])
         .then_some(())?;
-    let iterated = list_dependent_stages(mesh, |index| computation.has_begun_iteration(index));
+    let has_shards = mesh.get_region_shards(region).len() > 1;
+    let updated = list_dependent_stages(mesh, |index| {
+        computation.list_begun_phases(index).any(|phase| has_shards || phase.query.iteration.is_some())
+    });
     let builder =
-        PartBuilder { environment, mesh, computation, evaluator, state, scope, omitted: &omitted, iterated };
+        PartBuilder { environment, mesh, computation, evaluator, state, scope, omitted: &omitted, updated };
     let parts = match &scope.cells {
         None => mesh.get_region_shards(region).iter().flat_map(|shard| builder.split_zone(*shard)).collect(),
         Some(cells) => {

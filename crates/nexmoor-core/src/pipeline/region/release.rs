@@ -20,7 +20,7 @@ use crate::topology::PathChoice;
 use crate::transport::{Audience, Delivery};
 use crate::wire::{
     Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, OutcomeUpdate,
-    Progress, RequestBody, Signatures, Statement, Threshold, Vote,
+    Progress, RequestBody, Signatures, StageState, Statement, Threshold, Vote,
 };
 use crate::{Instant, NodeId, ZoneId};
 
@@ -52,6 +52,8 @@ impl Part {
         if sent.is_some_and(|(.., is_signed)| is_signed || signatures.is_none()) {
             return;
         }
+        // A relay that has failed may not have passed on the base either.
+        self.update.take_if(|_| self.sent.is_some() && sent.is_none());
         self.sent = Some((relay, now, signatures.is_some()));
         // A device keeps an outcome without signatures for three local timeouts.
         let is_held =
@@ -109,6 +111,8 @@ pub(super) struct Release {
     events: Vec<Event<Draft>>,
     /// The parts that have been sent ahead of an iteration's result.
     predicted: Vec<Part>,
+    /// The unsigned parts that are sent while phases run, so that only an update has to follow the last phase.
+    update_bases: Option<Vec<Part>>,
     /// The latest outcome for the whole region.
     certified: Option<(Vec<Part>, Signatures)>,
 }
@@ -126,6 +130,14 @@ fn poll_due_release(environment: &mut Environment, computation: &Computation, re
         || environment.poll_deadline(Timer::PartialRelease, deadline)
 }
 
+/// Sends `parts` without signatures. Those that cross the council wait for the usual end of its vote.
+fn send_early_parts(runtime: &mut Runtime, computation: &Computation, parts: &mut [Part]) {
+    let vote_end = computation.arrival + runtime.environment.timing.get_timeout(0) / 2;
+    let is_vote_overdue = runtime.environment.poll_deadline(Timer::CouncilVote, vote_end);
+    let due_parts = parts.iter_mut().filter(|part| is_vote_overdue || !part.crosses_council);
+    due_parts.for_each(|part| part.send_part(runtime, None));
+}
+
 /// Returns the draft for `selection`, which is `None` inside if that selects no device.
 fn build_draft(
     runtime: &mut Runtime,
@@ -137,6 +149,8 @@ fn build_draft(
     // A device that lacks the base of an update asks its neighbors, which serve only the latest round.
     let released =
         if computation.proposal.round < runtime.get_latest_proposal().round { &[] } else { released };
+    let has_relay = |part: &&Part| part.sent.is_some_and(|(relay, ..)| relay == runtime.select_leader(&part.relays));
+    let released = Vec::from_iter(released.iter().filter(has_relay));
     let Runtime { environment, transport, .. } = runtime;
     let (environment, region) = (&*environment, leadership.region);
     let mesh = &*environment.mesh;
@@ -209,9 +223,24 @@ impl Release {
         self.predicted.iter_mut().for_each(|part| part.send_part(runtime, None));
     }
 
-    /// Returns the parts of the latest outcome for the whole region.
+    /// Returns the latest parts that the whole region has been sent, apart from a prediction.
     fn get_released_parts(&self) -> &[Part] {
-        self.certified.as_ref().map_or(&[], |(parts, _)| parts)
+        self.certified.as_ref().map(|(parts, _)| parts).or(self.update_bases.as_ref()).map_or(&[], |parts| parts)
+    }
+
+    /// Sends what the outcome will have whatever the running phases yield.
+    fn send_update_bases(&mut self, runtime: &mut Runtime, computation: &mut Computation, leadership: &Leadership<'_>) {
+        if self.update_bases.is_none()
+            && let Some(Some(mut draft)) = build_draft(runtime, computation, leadership, (&Recipients::All, None), &[])
+        {
+            for outcome in draft.parts.iter_mut().flat_map(|part| [&mut part.outcome, &mut part.abridged]) {
+                outcome.proof.clear();
+                let running = outcome.stages.iter_mut().filter(|state| matches!(state, StageState::Running(_)));
+                running.for_each(|state| *state = StageState::Waiting);
+            }
+            self.update_bases = Some(draft.parts);
+        }
+        send_early_parts(runtime, computation, self.update_bases.as_deref_mut().unwrap_or_default());
     }
 
     /// Returns since when a device has waited for the reply to its fetch.
@@ -294,6 +323,9 @@ impl Release {
             .drain(..)
             .chain([Event::Advanced])
             .for_each(|event| self.releaser.handle_event(&context, event));
+        if !context.is_due && self.releaser.is_first_release_pending() && mesh.get_region_shards(region).len() > 1 {
+            self.send_update_bases(runtime, computation, leadership);
+        }
         match self.releaser.get_action(&context) {
             Action::Idle => {}
             Action::Wait(time) => _ = runtime.environment.poll_deadline(Timer::FetchRelease, time),
@@ -315,11 +347,7 @@ impl Release {
         let signatures = match self.releaser.get_state() {
             State::Idle => None,
             State::AwaitingDecision(draft) => {
-                let vote_end = computation.arrival + timing.get_timeout(0) / 2;
-                let is_vote_overdue = runtime.environment.poll_deadline(Timer::CouncilVote, vote_end);
-                let parts =
-                    draft.content.parts.iter_mut().filter(|part| is_vote_overdue || !part.crosses_council);
-                parts.for_each(|part| part.send_part(runtime, None));
+                send_early_parts(runtime, computation, &mut draft.content.parts);
                 None
             }
             State::Certifying(draft) => {
