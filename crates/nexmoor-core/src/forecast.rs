@@ -8,6 +8,7 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::feedback::read_state;
 use crate::log::compute_early_lead;
 use crate::runtime::Runtime;
 use crate::speculation::{build_guess, compute_forecast, find_speculation, limit_guess, merge_forecasts};
@@ -129,6 +130,9 @@ fn forecast_region<'a>(
 ) -> Option<InputForecast> {
     let (environment, mesh, table) =
         (&runtime.environment, &runtime.environment.mesh, runtime.find_decided_table(region)?);
+    let state = read_state(environment, (region, table), None);
+    let values = state.iter().flat_map(|state| state.list_device_values(environment, region));
+    let stored_values = BTreeMap::from_iter(mesh.get_zone_nodes(region).iter().copied().zip(values));
     let forecast_shard = |shard: &ZoneId| {
         let nodes = mesh.get_zone_nodes(*shard).iter().filter(|node| {
             !is_left_out(runtime, **node)
@@ -146,7 +150,7 @@ fn forecast_region<'a>(
         let is_expected = |(node, decided, current): &(NodeId, Option<&[f64]>, Option<&[f64]>)| {
             decided.or(*current).is_some() || (is_open && runtime.transport.is_reachable(environment, *node))
         };
-        compute_forecast(environment, inputs.into_iter().filter(is_expected))
+        compute_forecast(environment, inputs.into_iter().filter(is_expected), &stored_values, runtime.get_latest_proposal())
     };
     let forecasts = Vec::from_iter(mesh.get_region_shards(region).iter().map(forecast_shard));
     Some(merge_forecasts(environment, &Vec::from_iter(&forecasts)))

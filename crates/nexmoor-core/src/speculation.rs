@@ -2,11 +2,12 @@
 //!
 //! Forecasts and guesses are untrusted. A stage that cannot use one is pre-aggregated as if there were none.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use crate::environment::Environment;
 use crate::input::validate_input;
-use crate::stage::{Conclusion, Context, Expansion, InputSample, Member, Payload, Speculation};
+use crate::stage::{StoredValues, Conclusion, Context, Expansion, InputSample, Member, Payload, Speculation};
 use crate::wire::{Guess, InputForecast, OperatorValues, Proposal, RegionSpeculation};
 use crate::{NodeId, ZoneId};
 
@@ -39,19 +40,25 @@ fn map_stages(
     Some(Vec::from_iter(outputs)).filter(|outputs| outputs.iter().any(Option::is_some)).unwrap_or_default()
 }
 
-/// Returns the forecast for some devices, given the decided input of each and its input of the current window.
+/// Returns the forecast for some devices, given the decided input of each and its input of the current window. The stages also
+/// see the pre-aggregations of the `latest` round.
 pub(crate) fn compute_forecast<'a>(
     environment: &Environment,
     inputs: impl IntoIterator<Item = (NodeId, Option<&'a [f64]>, Option<&'a [f64]>)>,
+    stored_values: &BTreeMap<NodeId, StoredValues>,
+    latest: &Proposal,
 ) -> InputForecast {
     let mesh = &*environment.mesh;
+    let mut context = Context::for_survey(mesh);
+    context.state.surveys = latest.snapshot.as_ref().map_or(&[], |snapshot| &snapshot.surveys);
     let samples = Vec::from_iter(inputs.into_iter().map(|(node, previous, current)| {
         let [previous, current] = [previous, current].map(|input| {
-            Member::new(node, input.filter(|values| validate_input(mesh, node, values).is_ok()))
+            let member = Member::new(node, input.filter(|values| validate_input(mesh, node, values).is_ok()));
+            Member { stored: stored_values.get(&node).cloned().unwrap_or_default(), ..member }
         });
         InputSample { previous, current }
     }));
-    InputForecast(map_stages(environment, |_, stage| stage.forecast(&Context::for_survey(mesh), &samples)))
+    InputForecast(map_stages(environment, |_, stage| stage.forecast(&context, &samples)))
 }
 
 /// Combines the forecasts of disjoint sets of devices.

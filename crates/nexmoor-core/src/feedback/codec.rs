@@ -21,7 +21,7 @@ const MAX_STATE_COUNT: u8 = 2;
 /// A series' stage, first manifest and status, and the numbers of its devices and elements.
 type SeriesHeader = (String, u32, StateStatus, usize, usize);
 
-fn take_value<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+pub(super) fn take_value<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let value;
     (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
     Some(value)
@@ -62,6 +62,27 @@ fn subtract_neighbors(rows: &mut [Vec<u64>], lengths: &[Vec<u64>], is_inverse: b
 /// Returns whether `base` has elements of the series at `index`. Otherwise each device's neighbor is its reference.
 fn has_elements(base: Option<&Arc<RegionState>>, index: usize) -> bool {
     base.and_then(|base| base.series.get(index)).is_some_and(|series| !series.devices.is_empty())
+}
+
+/// Appends the values of each of `devices` to `bytes`, as their differences from those of the preceding device.
+pub(super) fn encode_vectors(devices: &[Vec<f64>], bytes: &mut Vec<u8>) {
+    let lengths = Vec::from_iter(devices.iter().map(|values| vec![values.len() as u64]));
+    let mut elements = Vec::from_iter(devices.iter().flatten().map(|value| vec![value.to_bits()]));
+    subtract_neighbors(&mut elements, &lengths, false);
+    for rows in [lengths, elements] {
+        pack_rows(&rows, &vec![vec![0]; rows.len()], bytes);
+    }
+}
+
+/// Reverses [`encode_vectors`] for `device_count` devices, and removes their values from the front of `bytes`.
+pub(super) fn decode_vectors(device_count: usize, bytes: &mut &[u8]) -> Option<Vec<Vec<f64>>> {
+    let lengths = unpack_rows(vec![vec![0]; device_count], bytes)?;
+    let element_count = lengths.iter().try_fold(0u64, |count, row| count.checked_add(row[0]))?;
+    (element_count <= MAX_ELEMENT_COUNT as u64).then_some(())?;
+    let mut elements = unpack_rows(vec![vec![0]; element_count as usize], bytes)?;
+    subtract_neighbors(&mut elements, &lengths, true);
+    let mut values = elements.iter().map(|row| f64::from_bits(row[0]));
+    Some(lengths.iter().map(|row| values.by_ref().take(row[0] as usize).collect()).collect())
 }
 
 /// Appends `states` to `bytes`. The reader holds `base`, so a state that is in both takes one byte.
@@ -133,6 +154,19 @@ mod tests {
             create_series(StateStatus::Lost, Vec::new()),
         ];
         Arc::new(RegionState { round: Round(round), series: series.into() })
+    }
+
+    #[test]
+    fn vectors_keep_their_bits_and_close_heads_take_under_five_bytes() {
+        let state = create_state(2);
+        let round_head = |(_, head): &(u64, f64)| f64::from_bits(head.to_bits() >> 14 << 14);
+        let heads = state.series[0].devices.iter().map(|elements| elements.iter().map(round_head).collect());
+        for devices in [Vec::from_iter(heads), vec![vec![], vec![]], vec![vec![-0.0, f64::MAX], vec![-1.5]]] {
+            let mut bytes = Vec::new();
+            encode_vectors(&devices, &mut bytes);
+            assert_eq!(decode_vectors(devices.len(), &mut &bytes[..]).unwrap(), devices);
+            assert!(bytes.len() < 40 + 5 * devices.len(), "{} bytes", bytes.len());
+        }
     }
 
     #[test]

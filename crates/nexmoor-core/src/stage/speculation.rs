@@ -74,7 +74,8 @@ pub struct Conclusion {
 /// The optional speculation of an [`Algorithm`](super::Algorithm). Each upstream stage must have a common value, unless the
 /// only one speculates too. All methods except those of the forecast must be pure functions.
 pub trait Speculation: Send + Sync {
-    /// Predicts the final inputs of `samples`. A forecast is not certified.
+    /// Predicts the final inputs of `samples`. A forecast is not certified, and its context has the pre-aggregations of
+    /// the latest round.
     fn forecast(&self, _context: &Context<'_>, _samples: &[InputSample<'_>]) -> Option<Payload> {
         None
     }

@@ -64,7 +64,7 @@ impl Curtailment {
             .then(|| [zero_at.fold(f64::MAX, f64::min), full_at.fold(f64::MIN, f64::max)])
     }
 
-    /// Returns the factor of `member`, from its lowest value. It is 1 without a value, as in a forecast.
+    /// Returns the factor of `member`, from its lowest value. It is 1 without a value.
     pub fn compute_factor(&self, member: &Member<'_>) -> f64 {
         let [zero_at, full_at] = self.get_thresholds(member.node.to_index());
         let lowest = member.stored.get_previous(self.stage_index).iter().copied().fold(full_at, f64::min);

@@ -68,7 +68,16 @@ impl Forecast {
         context: &Context<'_>,
         samples: &[InputSample<'_>],
     ) -> Self {
-        let read_operands = |member: &Member<'_>| search.problem.read_operands(context, member).ok();
+        let (problem, balances) = (&search.problem, search.problem.list_balances(context).unwrap_or_default());
+        // A device whose group has used up its allotment gets nothing, and still counts for the reference.
+        let read_operands = |member: &Member<'_>| {
+            let mut operands = problem.read_operands(context, member).ok()?;
+            let mut groups = problem.tree.list_path(problem.tree.get_innermost_group(member.node));
+            if groups.any(|group| balances.get(group) == Some(&0.0)) {
+                operands[1..=2].fill(0.0);
+            }
+            Some(operands)
+        };
         let (mut pairs, mut new, mut stale) = (Vec::new(), Vec::new(), Vec::new());
         for sample in samples {
             match (read_operands(&sample.previous), read_operands(&sample.current)) {

@@ -66,6 +66,11 @@ impl GroupPrices {
         tree.list_path(group).any(|group| self.entries.contains(&[group as i64, 1, 0]))
     }
 
+    /// Returns whether every cap that may bind is 0.
+    pub fn are_all_closed(&self) -> bool {
+        self.entries.iter().all(|entry| entry[1..] == [1, 0])
+    }
+
     pub fn retain_groups(&mut self, is_kept: impl Fn(usize) -> bool) {
         self.entries.retain(|entry| is_kept(entry[0] as usize));
     }

@@ -168,7 +168,8 @@ impl Speculation for CappedSpeculation {
         self.search.merge_forecasts(context, forecasts)
     }
 
-    /// A forecast ignores the caps, so its price serves only a first round. That round misses, and its profiles predict the groups.
+    /// A forecast ignores every cap above 0, so its price serves only if no such cap is expected to bind. A first round cannot
+    /// tell. It misses, and its profiles predict the groups.
     fn guess(
         &self,
         context: &Context<'_>,
@@ -186,6 +187,10 @@ impl Speculation for CappedSpeculation {
             let uncapped = GuessBox { reference, price: Interval { radius: 0.0, ..price } };
             return Some(CappedGuess { uncapped, groups: Default::default(), retry_count: 0 }.to_payload());
         };
+        let uncapped = forecast.map(|forecast| CappedGuess::new(forecast, prediction.groups.clone(), 0));
+        if let Some(guess) = uncapped.filter(|guess| guess.groups.are_all_closed()) {
+            return Some(guess.to_payload());
+        }
         let reference = forecast.map_or_else(
             || {
                 Interval::around_reference(
