@@ -457,7 +457,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [iterate_tag_returns_to_binding_round](solvers/iterate_tag_returns_to_binding_round.md): The tag of an iteration could return to an earlier round
 - [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
 - [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)
-- [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled (**open**)
+- [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled
 - [iterations_on_slow_radio](solvers/iterations_on_slow_radio.md): Restarts during an iteration at 50 kbit/s delay the heads by minutes
 - [jacobi_blocks_downstream](solvers/jacobi_blocks_downstream.md): A stage that reads a Jacobi solve never settled
 - [jacobi_restart_loses_binding](solvers/jacobi_restart_loses_binding.md): Restarted signers lost the binding round of a Jacobi solve
@@ -467,6 +467,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [power_method_pause_not_converged](solvers/power_method_pause_not_converged.md): The power method does not converge after one pause
 - [reducer_context_is_empty](solvers/reducer_context_is_empty.md): A reducer's map saw an empty context
 - [reducer_nan_term_dropped](solvers/reducer_nan_term_dropped.md): A reducer's NaN term was dropped
+- [restart_splits_iteration_votes](solvers/restart_splits_iteration_votes.md): A power failure during the vote on an iteration left its round unfinished (**open** for lost disks)
 - [restarted_host_loses_its_unit](solvers/restarted_host_loses_its_unit.md): A restarted host lost its unit, and the iteration ran out of airtime
 - [root_below_iteration_quorum](solvers/root_below_iteration_quorum.md): A root with five live members lost the binding heads of an iteration
 - [scaled_rows_called_singular](solvers/scaled_rows_called_singular.md): A matrix with rows of very different scales was called singular

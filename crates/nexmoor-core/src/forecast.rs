@@ -150,7 +150,12 @@ fn forecast_region<'a>(
         let is_expected = |(node, decided, current): &(NodeId, Option<&[f64]>, Option<&[f64]>)| {
             decided.or(*current).is_some() || (is_open && runtime.transport.is_reachable(environment, *node))
         };
-        compute_forecast(environment, inputs.into_iter().filter(is_expected), &stored_values, runtime.get_latest_proposal())
+        compute_forecast(
+            environment,
+            inputs.into_iter().filter(is_expected),
+            &stored_values,
+            runtime.get_latest_proposal(),
+        )
     };
     let forecasts = Vec::from_iter(mesh.get_region_shards(region).iter().map(forecast_shard));
     Some(merge_forecasts(environment, &Vec::from_iter(&forecasts)))

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use crate::environment::Environment;
 use crate::input::validate_input;
-use crate::stage::{StoredValues, Conclusion, Context, Expansion, InputSample, Member, Payload, Speculation};
+use crate::stage::{Conclusion, Context, Expansion, InputSample, Member, Payload, Speculation, StoredValues};
 use crate::wire::{Guess, InputForecast, OperatorValues, Proposal, RegionSpeculation};
 use crate::{NodeId, ZoneId};
 

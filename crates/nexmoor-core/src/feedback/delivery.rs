@@ -32,14 +32,22 @@ pub(crate) fn encode_device_values(
             ranges.reduce(|first, second| [first[0].min(second[0]), first[1].max(second[1])])
         {
             let clamp_values = |values: &[f64]| values.iter().map(|value| value.max(low).min(high)).collect();
-            append_column(&mut bytes, (index, false), devices.iter().map(|device| clamp_values(device.get_previous(index))));
+            append_column(
+                &mut bytes,
+                (index, false),
+                devices.iter().map(|device| clamp_values(device.get_previous(index))),
+            );
         }
         if environment.stages[index].get_state().is_some() && is_iterating(index) {
             // Trailing zeros are implied.
             let trim_zeros = |values: &[f64]| {
                 values[..values.iter().rposition(|value| *value != 0.0).map_or(0, |last| last + 1)].into()
             };
-            append_column(&mut bytes, (index, true), devices.iter().map(|device| trim_zeros(device.get_elements(index))));
+            append_column(
+                &mut bytes,
+                (index, true),
+                devices.iter().map(|device| trim_zeros(device.get_elements(index))),
+            );
         }
     }
     (!bytes.is_empty()).then(|| Payload { reals: Vec::new(), bytes })

@@ -36,6 +36,8 @@ const ITERATION_SLOWDOWN: f64 = 2.5;
 const TIMEOUT_FACTOR: f64 = 2.5;
 /// A round with a check takes this many times as long as one without, since the check and the second outcome cross the mesh again.
 const CHECKED_ROUND_RATIO: f64 = 1.5;
+/// The same if the computing sites host the units, which saves the way to the shards and back.
+const COMPUTED_ROUND_RATIO: f64 = 1.25;
 /// The time of an exchange between zones over that of its slowest route, since distant peers have little influence.
 const EXCHANGE_SHARE: f64 = 0.4;
 /// The routes of Jacobi's values are averaged over this many devices.
@@ -96,8 +98,15 @@ fn find_slowest(routes: &[Route]) -> Route {
 
 /// Returns the planned host of `unit`.
 fn find_host(mesh: &Mesh, unit: ZoneId, has_shard_units: bool) -> NodeId {
-    let site = mesh.get_first_configuration().collecting_sites.get(&unit).filter(|_| has_shard_units);
-    site.and_then(|site| site.members.first().copied()).unwrap_or_else(|| find_leader(mesh, unit))
+    let (configuration, region) =
+        (mesh.get_first_configuration(), mesh.get_node_region(mesh.get_zone_nodes(unit)[0]));
+    match configuration.collecting_sites.get(&unit).filter(|_| has_shard_units) {
+        Some(site) => site.members[0],
+        None if !has_shard_units && mesh.get_region_shards(region).len() > 1 => {
+            configuration.get_sites(mesh, region).list_computing_members()[0]
+        }
+        None => find_leader(mesh, unit),
+    }
 }
 
 /// Returns the planned leader of the first storing site of the region that holds `zone`.
@@ -154,14 +163,14 @@ impl<'a> Model<'a> {
     }
 
     /// Returns the time of a round whose iteration takes `iteration_seconds` on radios whose frames never collide.
-    fn predict_checked_round(&self, iteration_seconds: f64) -> f64 {
+    fn predict_checked_round(&self, round_ratio: f64, iteration_seconds: f64) -> f64 {
         let radio = self.mesh.get_manifest().radio;
         let contention = match radio.medium {
             Medium::Ideal => 1.0,
             _ if radio.mac_retry_count == 0 => 2.0,
             _ => 3.0,
         };
-        CHECKED_ROUND_RATIO * self.mesh.get_round_time().as_secs_f64() + contention * iteration_seconds
+        round_ratio * self.mesh.get_round_time().as_secs_f64() + contention * iteration_seconds
     }
 
     fn get_route_seconds(&self, route: Route, byte_count: usize) -> f64 {
@@ -256,7 +265,8 @@ impl<'a> Model<'a> {
         let commit_seconds =
             mesh.get_manifest().radio.get_airtime(commit_bytes).as_secs_f64() * self.repetition;
         JacobiCost {
-            round_seconds: self.predict_checked_round(iteration_seconds + commit_seconds),
+            round_seconds: self
+                .predict_checked_round(CHECKED_ROUND_RATIO, iteration_seconds + commit_seconds),
             cost: Cost { seconds: iteration_seconds + transit_seconds + check.seconds, bytes },
             timeout_hops: (timeout_seconds / self.hop_seconds) as u32,
             failure_seconds: timeout_seconds + 2.0 * transit_seconds + check_seconds,
@@ -290,12 +300,16 @@ impl<'a> Model<'a> {
             }
         }
         let exchanges = f64::from(exchange_count);
+        let is_computed = !has_shard_units && mesh.has_collecting_sites();
+        let round_ratio = if is_computed { COMPUTED_ROUND_RATIO } else { CHECKED_ROUND_RATIO };
         let bytes = exchanges * PUBLICATIONS_PER_EXCHANGE * exchange.bytes / mesh.get_node_count() as f64;
         IterationCost {
             cost: Cost { seconds: exchanges * exchange.seconds, bytes },
             // The first exchange takes place while the council votes.
-            round_seconds: self
-                .predict_checked_round(EXCHANGE_SHARE * (exchanges - 1.0).max(0.0) * exchange.seconds),
+            round_seconds: self.predict_checked_round(
+                round_ratio,
+                EXCHANGE_SHARE * (exchanges - 1.0).max(0.0) * exchange.seconds,
+            ),
             exchange_count,
             exchange_hops: exchange_hops + CERTIFICATION_HOPS + PUBLICATIONS_PER_EXCHANGE,
         }

@@ -16,7 +16,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::placement::list_unit_nodes;
-pub(super) use self::placement::{find_host, is_hosted_elsewhere, list_units};
+pub(super) use self::placement::{find_host, is_at_computing_site, is_hosted_elsewhere, list_units};
 use self::tasks::Tasks;
 pub(super) use self::tasks::list_other_hosts;
 use self::unit::{HostState, RunningPhase, Unit, UnitKey};

@@ -39,6 +39,27 @@ pub(super) fn list_unit_nodes(
     }
 }
 
+/// Returns whether the computing site of `region` hosts and checks its units, in place of the first site. It is nearer to the
+/// root and to the other regions, and its radio relays no outcome.
+pub(crate) fn is_at_computing_site(mesh: &Mesh, plan: &IterationPlan, region: ZoneId) -> bool {
+    matches!(plan.placement, Placement::Zone { .. }) && mesh.get_region_shards(region).len() > 1
+}
+
+/// Returns the site members of `region` in the order in which they host its units and collect the commits.
+pub(super) fn list_site_hosts(
+    mesh: &Mesh,
+    configuration: &Configuration,
+    plan: &IterationPlan,
+    region: ZoneId,
+) -> Vec<NodeId> {
+    let sites = configuration.get_sites(mesh, region);
+    if is_at_computing_site(mesh, plan, region) {
+        sites.list_computing_members()
+    } else {
+        sites.list_members()
+    }
+}
+
 fn is_working(evaluator: &Evaluator, node: NodeId) -> bool {
     !evaluator.header.membership.absent.contains(node) && evaluator.inactive.binary_search(&node).is_err()
 }
@@ -89,7 +110,7 @@ pub(crate) fn find_host(
     let collectors =
         configuration.collecting_sites.get(&ZoneId(unit)).filter(|_| plan.placement == Placement::Shard);
     let collectors = collectors.iter().flat_map(|site| site.members.iter().copied());
-    let members = collectors.chain(configuration.get_sites(mesh, region).list_members());
+    let members = collectors.chain(list_site_hosts(mesh, configuration, plan, region));
     hosts.extend(members.filter(|member| is_working(evaluator, *member)));
     Some((*hosts.iter().cycle().nth(plan.get_move_count(unit).into())?, region))
 }

@@ -9,6 +9,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::inbox::{Inbox, Received};
+use super::placement::list_site_hosts;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::manifest::Configuration;
@@ -91,8 +92,12 @@ impl SentCommit {
         if !members.is_empty() {
             runtime.send_item(Audience::Each, &members, &self.item);
         } else if answered_serial.is_none() {
-            let members =
-                running.configuration.get_sites(&runtime.environment.mesh, running.region).list_members();
+            let members = list_site_hosts(
+                &runtime.environment.mesh,
+                running.configuration,
+                running.plan,
+                running.region,
+            );
             runtime.send_item(Audience::Any, &members, &self.item);
         }
     }

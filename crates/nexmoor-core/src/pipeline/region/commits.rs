@@ -8,19 +8,19 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::state::{build_members, evaluate_cells, reduce_region};
+use super::state::{build_members, evaluate_cells, find_lacking_details, reduce_region};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
 use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
-use crate::pipeline::hosting::{find_host, list_other_hosts, list_units};
+use crate::pipeline::hosting::{find_host, is_at_computing_site, list_other_hosts, list_units};
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{Runtime, Verdict};
 use crate::stage::{IterationPlan, Payload, Placement};
 use crate::timer::Timer;
 use crate::transport::Audience;
-use crate::wire::{Commit, CommitBatch, Item, Phase, RequestBody, Signed, UnitTask};
+use crate::wire::{Aggregate, Commit, CommitBatch, Item, Phase, RequestBody, Signed, UnitTask};
 use crate::{Instant, NodeId, ZoneId};
 
 /// A batch of this size still fits in one frame with its signature and route.
@@ -35,10 +35,22 @@ pub(crate) struct CommitStore {
     received: BTreeMap<(Digest, u32), Arc<Signed<Commit>>>,
     /// The batches with their authors, by the prefixes of their digests.
     batches: BTreeMap<[u8; 8], (NodeId, Arc<CommitBatch>)>,
+    /// The phases whose batches this member has reduced without a request.
+    copied_phases: BTreeSet<Digest>,
 }
 
 fn needs_signatures(plan: &IterationPlan) -> bool {
     !plan.moves.is_empty()
+}
+
+/// Returns the phase `id` with the index of its stage, if it is running or this member lacks its details in `region`.
+fn find_open_phase(computation: &Computation, region: ZoneId, id: Digest) -> Option<(usize, &Phase)> {
+    computation.find_phase(id).or_else(|| {
+        find_lacking_details(computation, region).filter(|lacking| *lacking == id)?;
+        let mut phases = (0..computation.history.len())
+            .filter_map(|index| Some((index, &computation.get_last_phase(index)?.0)));
+        phases.find(|(_, phase)| phase.id == id)
+    })
 }
 
 impl CommitStore {
@@ -102,10 +114,18 @@ impl CommitStore {
         batch: &Arc<CommitBatch>,
     ) -> Verdict {
         let (mesh, CommitBatch { phase, region, .. }) = (&environment.mesh, &**batch);
-        let Some(computation) = computations.find_by_phase(*phase) else {
-            return computations.judge_idle_phase(*phase);
+        let is_open =
+            |computation: &&mut Computation| find_open_phase(computation, *region, *phase).is_some();
+        let Some(computation) = computations.list_mut().find(is_open) else {
+            return if computations.has_phase(*phase) {
+                Verdict::Done
+            } else {
+                computations.judge_idle_phase(*phase)
+            };
         };
-        let Some(plan) = computation.find_iteration(*phase) else { return Verdict::Done };
+        let plan = find_open_phase(computation, *region, *phase)
+            .and_then(|(_, phase)| phase.query.iteration.as_ref());
+        let Some(plan) = plan else { return Verdict::Done };
         let is_valid = computation.configuration.get_sites(mesh, *region).contains(author)
             && batch.commits.iter().all(|(unit, payload, signature)| {
                 let found = find_host(mesh, &computation.configuration, &computation.evaluator, plan, *unit);
@@ -141,6 +161,30 @@ pub(in crate::pipeline) fn restore_reduction(
     computation.regions.get_mut(&region)?.commits.batches.extend(prefixes.iter().copied().zip(held));
     evaluate_cells(environment, computation, region)?;
     reduce_region(environment, computation, region, (stage_index, &phase), &prefixes).map(drop)
+}
+
+/// Reduces a phase whose commits the computing site of `region` has sent to this member of the first site, which needs
+/// the values for its outcome. Returns the aggregate in the pass that computes it.
+pub(super) fn reduce_copied_commits(
+    environment: &Environment,
+    computation: &mut Computation,
+    region: ZoneId,
+) -> Option<Aggregate> {
+    let (mesh, store) = (&environment.mesh, &computation.regions.get(&region)?.commits);
+    let (stage_index, phase, prefixes) = store.batches.values().find_map(|(_, batch)| {
+        let (index, phase) = find_open_phase(computation, region, batch.phase)?;
+        let plan = phase.query.iteration.as_ref().filter(|plan| is_at_computing_site(mesh, plan, region))?;
+        let batches = store.batches.iter().filter(|(_, (_, batch))| batch.phase == phase.id);
+        let prefixes = Vec::from_iter(batches.map(|(prefix, _)| *prefix));
+        (!store.copied_phases.contains(&phase.id)
+            && store.collect_payloads(phase.id, &prefixes)?.len()
+                == list_units(mesh, &computation.evaluator, plan, region).len())
+        .then(|| (index, phase.clone(), prefixes))
+    })?;
+    // If the phase has been concluded, this stops at its stage, after the upstream ones.
+    evaluate_cells(environment, computation, region);
+    computation.regions.get_mut(&region)?.commits.copied_phases.insert(phase.id);
+    reduce_region(environment, computation, region, (stage_index, &phase), &prefixes)
 }
 
 /// Returns whether a member may reduce `phase` now on the batches with `prefixes`.

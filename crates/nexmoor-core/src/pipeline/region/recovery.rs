@@ -40,19 +40,24 @@ fn poll_first_site(runtime: &mut Runtime, region: ZoneId, since: Instant) -> boo
 }
 
 /// Fetches the values of the binding round's iteration, which cannot be computed again, if this member leads a site that lacks
-/// them. They then outlast the site that has led the iteration.
+/// them. They then outlast the site that has led the iteration. A member that `is_releasing` waits only for
+/// commits that may be on their way from the computing site.
 pub(super) fn copy_details(
     runtime: &mut Runtime,
     computation: &Computation,
     (region, site): (ZoneId, &Committee),
+    is_releasing: bool,
 ) -> Option<()> {
     let id = find_lacking_details(computation, region)?;
-    let start = computation.last_progress + runtime.environment.timing.get_phase_timeout();
+    let timing = runtime.environment.timing;
+    let start = computation.last_progress
+        + if is_releasing { timing.get_timeout(0) } else { timing.get_phase_timeout() };
     (computation.snapshot.header.binding_cycle == Some(runtime.environment.get_cycle_position().cycle)
         && runtime.select_leader(&site.members) == Some(runtime.environment.node)
         && runtime.environment.poll_deadline(Timer::DetailsCopy, start))
     .then_some(())?;
-    let holders = computation.configuration.get_sites(&runtime.environment.mesh, region).list_members();
+    let sites = computation.configuration.get_sites(&runtime.environment.mesh, region);
+    let holders = if is_releasing { sites.list_computing_members() } else { sites.list_members() };
     Fetch { id, dependencies: Vec::from([Dependency::Details(id, region)]), holders, data: Vec::new() }
         .publish_fetch(runtime);
     Some(())

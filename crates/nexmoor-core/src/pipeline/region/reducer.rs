@@ -7,8 +7,10 @@ use super::commits::CommitCollector;
 use super::state::reduce_region;
 use crate::crypto::Digest;
 use crate::pipeline::computation::Computation;
+use crate::pipeline::hosting::is_at_computing_site;
 use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime};
+use crate::transport::Audience;
 use crate::wire::{Aggregate, Item, Phase, Progress, RequestBody, Threshold};
 use crate::{NodeId, ZoneId};
 
@@ -127,6 +129,20 @@ impl Reducer {
                 (threshold, is_eager),
             );
             aggregate.iter().for_each(|item| runtime.send_reply(self.requester, item));
+            let mesh = runtime.environment.mesh.clone();
+            let first_site = &computation.configuration.get_sites(&mesh, region).0[0];
+            if aggregate.is_some()
+                && phase
+                    .query
+                    .iteration
+                    .as_ref()
+                    .is_some_and(|plan| is_at_computing_site(&mesh, plan, region))
+                && !first_site.contains(runtime.environment.node)
+            {
+                for request in &reduction.collector.requests {
+                    runtime.send_item(Audience::Each, &first_site.members, request);
+                }
+            }
             if let Some(Item::Aggregate(certificate)) = aggregate.filter(|_| phase.query.iteration.is_some())
             {
                 checked = Some(certificate.content.clone());

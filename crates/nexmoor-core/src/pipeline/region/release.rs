@@ -149,7 +149,8 @@ fn build_draft(
     // A device that lacks the base of an update asks its neighbors, which serve only the latest round.
     let released =
         if computation.proposal.round < runtime.get_latest_proposal().round { &[] } else { released };
-    let has_relay = |part: &&Part| part.sent.is_some_and(|(relay, ..)| relay == runtime.select_leader(&part.relays));
+    let has_relay =
+        |part: &&Part| part.sent.is_some_and(|(relay, ..)| relay == runtime.select_leader(&part.relays));
     let released = Vec::from_iter(released.iter().filter(has_relay));
     let Runtime { environment, transport, .. } = runtime;
     let (environment, region) = (&*environment, leadership.region);
@@ -225,17 +226,28 @@ impl Release {
 
     /// Returns the latest parts that the whole region has been sent, apart from a prediction.
     fn get_released_parts(&self) -> &[Part] {
-        self.certified.as_ref().map(|(parts, _)| parts).or(self.update_bases.as_ref()).map_or(&[], |parts| parts)
+        self.certified
+            .as_ref()
+            .map(|(parts, _)| parts)
+            .or(self.update_bases.as_ref())
+            .map_or(&[], |parts| parts)
     }
 
     /// Sends what the outcome will have whatever the running phases yield.
-    fn send_update_bases(&mut self, runtime: &mut Runtime, computation: &mut Computation, leadership: &Leadership<'_>) {
+    fn send_update_bases(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        leadership: &Leadership<'_>,
+    ) {
         if self.update_bases.is_none()
-            && let Some(Some(mut draft)) = build_draft(runtime, computation, leadership, (&Recipients::All, None), &[])
+            && let Some(Some(mut draft)) =
+                build_draft(runtime, computation, leadership, (&Recipients::All, None), &[])
         {
             for outcome in draft.parts.iter_mut().flat_map(|part| [&mut part.outcome, &mut part.abridged]) {
                 outcome.proof.clear();
-                let running = outcome.stages.iter_mut().filter(|state| matches!(state, StageState::Running(_)));
+                let running =
+                    outcome.stages.iter_mut().filter(|state| matches!(state, StageState::Running(_)));
                 running.for_each(|state| *state = StageState::Waiting);
             }
             self.update_bases = Some(draft.parts);
@@ -323,7 +335,10 @@ impl Release {
             .drain(..)
             .chain([Event::Advanced])
             .for_each(|event| self.releaser.handle_event(&context, event));
-        if !context.is_due && self.releaser.is_first_release_pending() && mesh.get_region_shards(region).len() > 1 {
+        if !context.is_due
+            && self.releaser.is_first_release_pending()
+            && mesh.get_region_shards(region).len() > 1
+        {
             self.send_update_bases(runtime, computation, leadership);
         }
         match self.releaser.get_action(&context) {

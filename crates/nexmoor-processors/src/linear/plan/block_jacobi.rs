@@ -16,7 +16,7 @@ use crate::linear::system::{System, get_level_count};
 /// The deepest overlap. See journal/decisions/block-jacobi.md for this and the limits below.
 pub(in crate::linear) const MAX_OVERLAP: u32 = 32;
 /// The most rows of a unit that is not a cell, since its commit goes to the other site members in one piece.
-const MAX_UNIT_ROW_COUNT: usize = 500;
+const MAX_UNIT_ROW_COUNT: usize = 700;
 /// The default overlap keeps a subdomain within this many rows and this share of the system, so that no host
 /// solves the whole system, and a unit within this many peers, each of which gets its own publications.
 const MAX_SUBDOMAIN_ROW_COUNT: usize = 2_500;
@@ -24,8 +24,10 @@ const MAX_SUBDOMAIN_SHARE: f64 = 0.75;
 const MAX_PEER_COUNT: usize = 16;
 /// A subdomain of this many rows is allowed whatever its share, as a smaller one would need dozens of exchanges.
 const MAX_WHOLE_SYSTEM_ROW_COUNT: usize = 64;
-/// The deepest overlap that the planner considers for the shards. A deeper one has too many peers.
-const MAX_SHARD_OVERLAP: u32 = 10;
+/// The deepest overlap that the planner considers for the units of `jacobi`. A deeper one has too many peers.
+const MAX_SHALLOW_OVERLAP: u32 = 10;
+/// `jacobi` takes regions as units only if none solves more than this share of the rows, so that the solve stays distributed.
+const MAX_REGION_SHARE: f64 = 1.0 / 3.0;
 /// The first attempt's timeout over its predicted length, with two spare exchanges.
 const TIMEOUT_FACTOR: f64 = 1.1;
 
@@ -83,22 +85,26 @@ fn select_overlap(
     Some((candidates[index], build_subdomains(mesh, system, candidates[index])?))
 }
 
-/// Returns the overlap of the shards with which their exchanges take the fewest bytes, and its subdomains. Those bytes share the
+/// Returns the overlap with which the exchanges take the fewest bytes, and its subdomains. Those bytes share the
 /// few links between farms, so they decide the time.
-fn select_shard_overlap(
+fn select_cheapest_overlap(
     mesh: &Mesh,
     model: &Model<'_>,
     system: &System,
     units: Decomposition,
     target: f64,
 ) -> Option<(Decomposition, Vec<Subdomain>)> {
-    let candidates = (0..=MAX_SHARD_OVERLAP).map_while(|overlap| {
+    let candidates = (0..=MAX_SHALLOW_OVERLAP).map_while(|overlap| {
         let decomposition = Decomposition { overlap, ..units };
         let subdomains = build_subdomains(mesh, system, decomposition)?;
         let is_small =
             subdomains.iter().all(|subdomain| subdomain.extent.solved_count <= MAX_SUBDOMAIN_ROW_COUNT);
         is_small.then(|| {
-            (model.predict_iteration(system, &subdomains, true, target).cost.bytes, decomposition, subdomains)
+            (
+                model.predict_iteration(system, &subdomains, units.has_shard_units, target).cost.bytes,
+                decomposition,
+                subdomains,
+            )
         })
     });
     candidates
@@ -110,6 +116,16 @@ fn select_shard_overlap(
 pub(super) fn can_host_shards(mesh: &Mesh, system: &System) -> bool {
     let is_small = |shard: &ZoneId| system.get_zone_rows(mesh, *shard).count() <= MAX_UNIT_ROW_COUNT;
     mesh.get_shards().len() > 1 && mesh.get_shards().iter().all(is_small)
+}
+
+/// The units of a block Jacobi.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum BlockKind {
+    Shards,
+    /// Zones of up to a region, with a shallow overlap.
+    Regions,
+    /// Zones of up to a region, with the deepest overlap that a host can solve.
+    DeepZones,
 }
 
 /// A planned block Jacobi.
@@ -127,9 +143,10 @@ pub(super) fn plan_block_jacobi(
     mesh: &Mesh,
     model: &Model<'_>,
     system: &System,
-    (has_shard_units, overlap): (bool, Option<u32>),
+    (kind, overlap): (BlockKind, Option<u32>),
     JacobiPlan { residual_gain, expected_floor, target: iteration_target, .. }: JacobiPlan,
 ) -> Result<PlannedBlocks, String> {
+    let has_shard_units = kind == BlockKind::Shards;
     // The contraction that the hosts are expected to need, in error budgets.
     let target_ratio = match (expected_floor > 0.0, system.has_varying_part()) {
         (true, true) => 10.0,
@@ -151,10 +168,16 @@ pub(super) fn plan_block_jacobi(
     let target = error_budget * target_ratio;
     let selection = match overlap.map(|overlap| Decomposition { overlap, ..units }) {
         Some(given) => build_subdomains(mesh, system, given).map(|subdomains| (given, subdomains)),
-        None if has_shard_units => select_shard_overlap(mesh, model, system, units, target),
-        None => select_overlap(mesh, system, units, target),
+        None if kind == BlockKind::DeepZones => select_overlap(mesh, system, units, target),
+        None => select_cheapest_overlap(mesh, model, system, units, target),
     };
     let (decomposition, subdomains) = selection.ok_or("the equations of a zone are too dense to factor")?;
+    let max_row_count = (MAX_REGION_SHARE * system.get_row_count() as f64) as usize;
+    if kind == BlockKind::Regions
+        && subdomains.iter().any(|subdomain| subdomain.extent.solved_count > max_row_count)
+    {
+        return Err("one region would solve much of the system".into());
+    }
     let iteration = model.predict_iteration(system, &subdomains, has_shard_units, target);
     let timeout_hops =
         (TIMEOUT_FACTOR * f64::from(iteration.exchange_count + 2) * iteration.exchange_hops) as u32;

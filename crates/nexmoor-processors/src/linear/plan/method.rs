@@ -7,7 +7,7 @@ use alloc::string::String;
 
 use nexmoor_core::Mesh;
 
-use super::block_jacobi::PlannedBlocks;
+use super::block_jacobi::{BlockKind, PlannedBlocks};
 use crate::linear::prediction::JacobiCost;
 use crate::linear::{Method, Options, Unit};
 
@@ -33,8 +33,7 @@ pub(super) struct RoundTimes<'a> {
 /// The ways in which the system can be iterated. Each error says why one cannot run.
 pub(super) struct Candidates<'a> {
     pub devices: Result<(), String>,
-    pub plan_shards: &'a dyn Fn() -> Result<PlannedBlocks, String>,
-    pub plan_regions: &'a dyn Fn() -> Result<PlannedBlocks, String>,
+    pub plan_blocks: &'a dyn Fn(BlockKind) -> Result<PlannedBlocks, String>,
     /// Whether few exchanges between neighbors solve it.
     pub is_local: bool,
     /// Whether a stage reads the result in the next cycle. An abandoned iteration would leave it an older one.
@@ -61,6 +60,14 @@ fn is_on_time(mesh: &Mesh, round_seconds: f64) -> bool {
     CHECKED_ROUND_MARGIN * round_seconds <= mesh.get_policy().deadline.as_secs_f64()
 }
 
+/// Selects the shards, unless they miss the deadline and the regions of a local system are faster.
+fn select_blocks(mesh: &Mesh, candidates: &Candidates<'_>) -> Result<PlannedBlocks, String> {
+    let shards = (candidates.plan_blocks)(BlockKind::Shards)?;
+    let is_considered = candidates.is_local && !is_on_time(mesh, shards.round_seconds);
+    let regions = is_considered.then(|| (candidates.plan_blocks)(BlockKind::Regions).ok()).flatten();
+    Ok(regions.filter(|regions| regions.round_seconds < shards.round_seconds).unwrap_or(shards))
+}
+
 /// Selects the smallest units that meet the deadline, or else the fastest.
 fn select_units(
     mesh: &Mesh,
@@ -71,8 +78,8 @@ fn select_units(
     let device_seconds = times.jacobi.round_seconds;
     let is_slow = candidates.devices.is_err() || !is_on_time(mesh, device_seconds);
     let blocks = match unit {
-        Some(Unit::Shard) => Some((candidates.plan_shards)()?),
-        None if is_slow => (candidates.plan_shards)().ok(),
+        Some(Unit::Shard) => Some((candidates.plan_blocks)(BlockKind::Shards)?),
+        None if is_slow => select_blocks(mesh, &candidates).ok(),
         _ => None,
     };
     let is_better = |blocks: &PlannedBlocks| {
@@ -125,7 +132,7 @@ fn select_automatically(
     if is_small && is_timely && candidates.devices.is_ok() {
         return (Choice::Devices { max_failure_count: 1 }, "jacobi, then direct after a failed check");
     }
-    match candidates.is_local.then(candidates.plan_shards) {
+    match candidates.is_local.then(|| select_blocks(mesh, &candidates)) {
         Some(Ok(blocks)) if is_on_time(mesh, blocks.round_seconds) => (
             Choice::Blocks { blocks, max_failure_count: 1 },
             "jacobi with a unit for each zone, then direct after a failed check",
@@ -151,7 +158,7 @@ pub(super) fn select_method(
         Method::Auto => select_automatically(mesh, times, candidates),
         Method::Jacobi => return select_units(mesh, options.unit, times, candidates),
         Method::BlockJacobi => {
-            let blocks = (candidates.plan_regions)()?;
+            let blocks = (candidates.plan_blocks)(BlockKind::DeepZones)?;
             let max_failure_count = count_failures(mesh, times, blocks.round_seconds);
             (Choice::Blocks { blocks, max_failure_count }, "block_jacobi, as set")
         }

@@ -18,7 +18,7 @@ use nexmoor_core::stage::{Preparation, SettingError, StageCost};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::block_jacobi::MAX_OVERLAP;
-use self::block_jacobi::{can_host_shards, plan_block_jacobi};
+use self::block_jacobi::{BlockKind, can_host_shards, plan_block_jacobi};
 use self::jacobi::{check_message_sizes, plan_jacobi};
 use self::method::{Candidates, Choice, RoundTimes, select_method};
 use super::accuracy::{IterationTarget, RELATIVE_FLOOR};
@@ -184,13 +184,18 @@ pub(super) fn build_plan(
         direct_seconds: checked_cost.unwrap_or(direct_cost).seconds,
         jacobi: &prediction,
     };
-    let plan_blocks =
-        |has_shard_units| plan_block_jacobi(mesh, &model, system, (has_shard_units, options.overlap), jacobi);
+    let plan_blocks = |kind| {
+        let kind = if kind == BlockKind::Shards && !can_host_shards(mesh, system) {
+            BlockKind::DeepZones
+        } else {
+            kind
+        };
+        plan_block_jacobi(mesh, &model, system, (kind, options.overlap), jacobi)
+    };
     let workflow = &mesh.get_manifest().workflow;
     let candidates = Candidates {
         devices: check_message_sizes(mesh, system),
-        plan_shards: &|| plan_blocks(can_host_shards(mesh, system)),
-        plan_regions: &|| plan_blocks(false),
+        plan_blocks: &plan_blocks,
         is_local: residual_gain <= MAX_LOCAL_GAIN,
         has_feedback: (workflow.find_stage_index(&spec.name))
             .is_some_and(|index| workflow.list_previous_readers(index).next().is_some()),

@@ -120,3 +120,25 @@ fn a_power_failure_during_the_vote_on_an_iteration_does_not_split_the_votes() {
         assert!(has_settled, "the binding heads stay partial with seed {seed}");
     }
 }
+
+/// Four of nine members lose their disks, two at a time, and each may have signed another result. See
+/// `journal/bugs/solvers/restart_splits_iteration_votes.md`.
+#[test]
+#[should_panic(expected = "the binding heads stay partial")]
+fn known_issue_a_council_that_loses_a_third_of_its_disks_does_not_conclude_the_running_iteration() {
+    let mut simulation = create_mesh(1);
+    wait_for_aggregate(&mut simulation);
+    let mesh = simulation.get_mesh().clone();
+    let configuration = mesh.get_first_configuration();
+    let leaders = [configuration.list_proposers()[0], configuration.regions[0].list_members()[0]];
+    let victims = Vec::from_iter(mesh.get_nodes().filter(|node| !leaders.contains(node)).take(4));
+    for pair in victims.chunks(2) {
+        inject_fault(&mut simulation, FaultKind::WipeDisk, pair, 0.5);
+        simulation.run_for(10.0);
+    }
+    crate::schedules::clear_edits(&mut simulation);
+    simulation.run_until(119.0);
+    let share = &simulation.get_agent(leaders[0]).unwrap().get_binding_answers()[super::SHARE];
+    assert_eq!((share.reason, simulation.get_violations()), (None, &[][..]));
+    assert!(has_binding_answers(&simulation, leaders[0]), "the binding heads stay partial");
+}

@@ -68,7 +68,8 @@ impl Forecast {
         context: &Context<'_>,
         samples: &[InputSample<'_>],
     ) -> Self {
-        let (problem, balances) = (&search.problem, search.problem.list_balances(context).unwrap_or_default());
+        let (problem, balances) =
+            (&search.problem, search.problem.list_balances(context).unwrap_or_default());
         // A device whose group has used up its allotment gets nothing, and still counts for the reference.
         let read_operands = |member: &Member<'_>| {
             let mut operands = problem.read_operands(context, member).ok()?;
