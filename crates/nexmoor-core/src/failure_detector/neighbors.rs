@@ -138,6 +138,12 @@ impl Neighbor {
         }
     }
 
+    /// Returns whether it counts as working, although a challenge is outstanding or about to start.
+    pub fn is_test_pending(&self, environment: &Environment) -> bool {
+        let is_near = |time| time <= environment.now + environment.timing.get_timeout(0);
+        !self.is_failed() && (self.challenge.is_some() || self.next_challenge.is_some_and(is_near))
+    }
+
     pub fn is_failed(&self) -> bool {
         self.is_unresponsive || self.is_silent || self.flood_end.is_some() || self.has_sent_corrupt_data()
     }

@@ -200,10 +200,10 @@ impl Links {
         self.pacer.is_congested = is_congested;
     }
 
-    /// Returns whether many frames time out in spite of the MAC's retries. They then wait in the radio's own queue, which
-    /// no UDP socket shows, and a peer's silence is weak evidence of its failure.
+    /// Returns whether data waits for a responsive peer while many frames time out in spite of the MAC's retries. They then
+    /// wait in the radio's own queue, which no UDP socket shows, and a peer's silence is weak evidence of its failure.
     pub fn is_overloaded(&self) -> bool {
-        self.pacer.is_overloaded()
+        self.pacer.is_overloaded() && self.peers.iter().any(Peer::has_waiting_data)
     }
 
     /// Sends a minimal frame that needs an acknowledgment, so that a dead idle link becomes unresponsive. Has no

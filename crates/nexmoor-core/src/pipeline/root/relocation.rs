@@ -18,8 +18,10 @@ use crate::transport::Audience;
 use crate::wire::{Item, Request, RequestBody, RoundTrigger, Signed};
 use crate::{Instant, NodeId};
 
-/// A survey that has found no better placement stands for this many cycles, unless a decision is a quarter later.
+/// A survey that has found no better placement stands for this many cycles, unless a decision is a quarter later, or
+/// one in [`ABSENCE_CHANGE_DIVISOR`] devices has failed or returned.
 const SURVEY_LIFETIME_CYCLES: u64 = 8;
+const ABSENCE_CHANGE_DIVISOR: usize = 32;
 /// The timeouts after which a device that has not replied counts as unavailable.
 const REPLY_TIMEOUT_COUNT: u32 = 2;
 /// The most sets of devices that one survey asks.
@@ -84,6 +86,8 @@ pub(crate) struct Relocator {
     started_cycle: Option<u64>,
     /// The cycle of the latest survey that found no move, and the shortest decision time since.
     latest_survey: Option<(u64, Duration)>,
+    /// The absent devices when the latest survey began.
+    surveyed_absent_count: usize,
     /// The cycle and the decision time of the latest binding round.
     latest_decision: Option<(u64, Duration)>,
 }
@@ -148,9 +152,11 @@ impl Relocator {
     }
 
     fn is_survey_due(&self, state: DecidedState<'_>, decision_time: Duration) -> bool {
-        let DecidedState { mesh, configuration, cycle, .. } = state;
+        let DecidedState { mesh, configuration, membership, cycle } = state;
+        let changed_count = membership.absent.get_count().abs_diff(self.surveyed_absent_count);
         let is_outdated = |(survey_cycle, time): (u64, Duration)| {
             cycle.abs_diff(survey_cycle) >= SURVEY_LIFETIME_CYCLES
+                || changed_count > mesh.get_node_count() / ABSENCE_CHANGE_DIVISOR
                 || decision_time > (time + time / 4).max(mesh.get_policy().deadline / 2)
         };
         (decision_time > mesh.get_policy().deadline / 2
@@ -170,6 +176,7 @@ impl Relocator {
         let survey = match (core::mem::take(&mut self.state), event) {
             (State::Idle, Event::Idle) if self.is_survey_due(state, decision_time) => {
                 (self.started_cycle, self.latest_survey, self.has_moved) = (Some(state.cycle), None, false);
+                self.surveyed_absent_count = state.membership.absent.get_count();
                 self.signed_replies.clear();
                 Survey::start(state)
             }
@@ -340,6 +347,17 @@ mod tests {
         };
         let times = [(0, 14), (1, 20), (2, 24), (3, 26), (10, 26), (11, 26), (12, 16), (13, 21)];
         assert_eq!(times.map(is_surveyed), [false, true, false, true, false, true, false, true]);
+    }
+
+    #[test]
+    fn the_return_of_many_devices_outdates_a_survey() {
+        let mesh = create_ring();
+        let is_repeated = |surveyed_absent_count| {
+            let latest_survey = Some((0, Duration::from_secs(20)));
+            let mut relocator = Relocator { latest_survey, surveyed_absent_count, ..Relocator::default() };
+            !handle_events(&mut relocator, &mesh, (1, 20), [Event::Idle]).is_empty()
+        };
+        assert_eq!([3, 4].map(is_repeated), [false, true]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use nexmoor_core::wire::{
     ShardHeader, Statement, Summary, pack_records,
 };
 use nexmoor_core::{NodeId, ZoneId};
-use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -87,6 +87,31 @@ fn the_readings_of_a_shard_count_after_the_death_of_its_collecting_members() {
         run_binding_round(&mut simulation, &others);
         assert_total(&mut simulation, others.iter().map(|node| node.0), 192.0 - victim_count as f64);
     }
+}
+
+/// Without polls, only the device before that relay can send a dropped record again.
+#[test]
+fn the_records_that_a_relay_drops_before_it_fails_its_test_take_a_detour() {
+    let mut scenario = create_regions();
+    scenario.deployment.workflow.policy.shard_size = 14;
+    let mut simulation = start_settled_mesh(&scenario);
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let is_leader =
+        |node: &NodeId| configuration.list_committees().any(|committee| committee.members[0] == *node);
+    let relays = Vec::from_iter(nodes.iter().copied().step_by(12).filter(|node| !is_leader(node)));
+    drop_items(
+        &mut simulation,
+        |item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::Poll { .. })),
+    );
+    simulation.run_until(PERIOD_S - 1.0);
+    inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::DropRouted), &relays, PERIOD_S);
+    simulation.run_until(PERIOD_S + 0.01);
+    let others = Vec::from_iter(nodes.iter().copied().filter(|node| !relays.contains(node)));
+    others.iter().for_each(|node| simulation.submit_input(*node, &[2.0]).unwrap());
+    run_binding_round(&mut simulation, &others);
+    let answers = simulation.get_agent(others[0]).unwrap().get_binding_answers();
+    assert!(answers[0].absent.iter().all(|node| relays.contains(node)), "{:?} are absent", answers[0].absent);
 }
 
 #[test]
