@@ -110,6 +110,14 @@ fn known_issue_some_seeds_with_corrupt_firmware_settle_late() {
     }
 }
 
+/// The proposer of round 4 has led the decided summaries of three regions, which its signers must fetch from it.
+#[test]
+fn the_signers_accept_a_reused_summary_that_the_proposer_has_led() {
+    if let Err(failure) = check_seed(9_501_414, MeshSize::Small) {
+        panic!("{failure}");
+    }
+}
+
 /// See `journal/bugs/fleet/burst_loss_suspends_reachable_device.md`.
 #[test]
 fn burst_loss_does_not_let_a_short_absence_timeout_suspend_a_reachable_device() {
