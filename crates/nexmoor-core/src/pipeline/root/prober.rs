@@ -15,7 +15,7 @@ use crate::{Instant, NodeId, Round};
 const PROBE_TIMEOUT_COUNT: u32 = 3;
 /// The most devices that one probe adds to the pending ones.
 pub(super) const MAX_ADDED_COUNT: usize = 64;
-/// The most devices that are still probed although they are both unresponsive and unreachable. All of them would answer at once
+/// The most devices that are still probed although they are unreachable and have missed a probe. All of them would answer at once
 /// when a partition ends, and one answer suffices to withdraw the reports of its links.
 const MAX_CUT_OFF_COUNT: usize = 8;
 
@@ -109,11 +109,13 @@ impl Prober {
         if self.pending.is_empty() || self.is_paused {
             return;
         }
-        let is_cut_off = |node: &NodeId| {
-            !self.unprobed.contains(node) && !runtime.transport.is_reachable(&runtime.environment, *node)
+        let is_cut_off = |(node, count): &(&NodeId, &u32)| {
+            **count > 0
+                && !self.unprobed.contains(node)
+                && !runtime.transport.is_reachable(&runtime.environment, **node)
         };
-        self.unprobed
-            .extend(Vec::from_iter(self.list_silent().iter().filter(is_cut_off).skip(MAX_CUT_OFF_COUNT)));
+        let cut_off = Vec::from_iter(self.pending.iter().filter(is_cut_off).map(|(node, _)| *node));
+        self.unprobed.extend(cut_off.into_iter().skip(MAX_CUT_OFF_COUNT));
         let probed =
             Vec::from_iter(self.pending.keys().copied().filter(|node| !self.unprobed.contains(node)));
         // Only the probes of devices that already count as unresponsive back off.
