@@ -27,6 +27,10 @@ use crate::wire::{
 };
 use crate::{Instant, NodeId, ZoneId};
 
+/// The proposer expects a further batch only if more devices may have returned than one for this many contributors. A few
+/// absent devices, such as corrupt ones, are reachable all the time.
+const CONTRIBUTORS_PER_RETURNING_DEVICE: usize = 5;
+
 /// A draft that the root has not endorsed after this many timeouts is built anew.
 const DRAFT_TIMEOUT_COUNT: u32 = 3;
 
@@ -125,13 +129,11 @@ impl Drafter {
         let link_ms =
             environment.get_mesh_time().saturating_sub(environment.now - link_time).as_millis() as u64;
         let is_outdated = |held: &&HeldSummary| {
+            let membership = &held.summary.membership;
+            let is_reachable = |node: &NodeId| runtime.transport.is_reachable(environment, *node);
             held.summary.batch.is_some_and(|header| header.closed_ms < link_ms)
-                && held
-                    .summary
-                    .membership
-                    .absent
-                    .iter()
-                    .any(|node| runtime.transport.is_reachable(environment, node))
+                && membership.absent.iter().filter(is_reachable).count() * CONTRIBUTORS_PER_RETURNING_DEVICE
+                    > membership.contributor_count as usize
         };
         let expected_notice =
             (plan.is_full_poll && mesh.has_collecting_sites() && selected.iter().flatten().any(is_outdated))
