@@ -59,6 +59,7 @@ The [manual](../README.md#documentation) describes the present.
 | What if the declared MAC retries do not take place? | [missing-retries](decisions/missing-retries.md) |
 | Who is asked to sign, and who repeats a request? | [calls-and-signers](decisions/calls-and-signers.md) |
 | What does a hop cost in the sharded round? | [hop-costs](decisions/hop-costs.md) |
+| What do the link's acknowledgments cost? | [link-acknowledgments](decisions/link-acknowledgments.md) |
 | How are hidden terminals handled? | [hidden-terminals](decisions/hidden-terminals.md) |
 | When does a route avoid a link? | [poor-links](decisions/poor-links.md) |
 

@@ -404,7 +404,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [rank_change_delays_reminder](rounds/rank_change_delays_reminder.md): A restart changed the ranks twice, which delayed the reminder of an endorsement
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
-- [repeated_records_outlast_overload](rounds/repeated_records_outlast_overload.md): Replies to repeated records outlasted an overload (partly fixed) (**open**)
+- [repeated_records_outlast_overload](rounds/repeated_records_outlast_overload.md): Replies to repeated records outlasted an overload
 - [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
 - [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)

@@ -74,3 +74,42 @@ The canal settles all devices in its quiet cycle, in 73 s, but sends 34 MB again
 After the [rule for short bursts](../bugs/links/bursts_count_as_congestion.md), seed 9 on 40 devices failed by its bytes alone. The guess was that members had been replaced, since congestion was now detected later. Counting a very long queue at once did not help, and was dropped.
 The message counts showed no replacement, but 60 kB of probes and confirmations in every later cycle. An overload had made members suspect, and their possible successors became candidates. Only a new configuration cleared the candidates, and none came.
 They are now also cleared once no member is silent and no repair selects any. Seeds 5 to 9 then pass on 12 of 12 random streams, against 10 before. The figures above predate this fix.
+
+## The overload that only the radio saw
+
+With half of all frames lost for two cycles (`overload`, 1,000 devices, Wi-SUN), the cycle after the fault was late on two of three seeds. Its traces showed leftovers of the previous cycle: a round that ended inside the window, whole tables and delivery reports.
+Those existed because a round under the overload took 150 to 220 s, where three times the airtime explains about 50 s. The rest was self-inflicted.
+
+At that loss a frame takes 4.7 attempts, and the pacer assumes two. So frames waited in the radio's own queue, where the link cannot see them, and no congestion was reported. The link still took a silence of two probes for a stall, and sent 1,200 tests of links in 30 s.
+
+| rule, seeds 1 and 2 | binding round under the overload |
+| --- | --- |
+| neither | 150 and 136 s |
+| Over a quarter of timeouts ends the assumption that frames are reliable. | 131 and 107 s |
+| **It also counts as a queue of 3 s.** | 113 and 90 s, without absent devices |
+| that, with a threshold of 15% and longer timeouts | 106 and 91 s; but that threshold alone made a first cycle of `valley` take 70 s |
+| an oracle whose acknowledgments cost nothing, without either rule | 90 and 78 s |
+
+Only a timeout that the peer has answered since counts, so a dead neighbor is no overload.
+
+Four further rules were added with these, and have no gain of their own on record. The first two alone left cycle 3 late on all of three seeds, at 32 to 131 s.
+
+- No extra round starts unless twice the reported delay fits before the window's end, beside its own time.
+- A spare member fetches no table during congestion, and asks only its site's leader. Before, a leader that was still fetching refused, and each member fetched 5 kB from another site. Those were up to half of a relay's bytes.
+- Congestion drops queued reports and ledger chunks. Their low priority protects only the device that holds them, and their long frames destroy those of its hidden neighbors.
+- Reports wait for a congested binding round, not only for a round timeout.
+
+With all of them and the [rules for acknowledgments](link-acknowledgments.md), cycle 3 of seeds 2 to 4 took 16 to 22 s.
+
+## State that outlasted its cause
+
+The search then failed 5 of 160 seeds, all by their bytes. None had a queue left. Each had kept some state of the fault:
+
+| state | effect | rule |
+| --- | --- | --- |
+| One site returned to its planned members in each scheduled round. | Up to three cycles flooded a configuration, half of a small mesh's bytes. | A return starts a background round. |
+| The proposer was demoted for a cycle that a power failure had made late. | For 32 cycles routes avoided the center. | A cycle in which links return is excused, as a congested one is. |
+| A link counted the probes of an outage as loss. | An idle link kept sending copies for many cycles. This cause was inferred, not traced. | They do not count after 30 s of silence. |
+| A mast's leaves kept the range of their pauses. | A record waited 12 s in the next congestion. | An acknowledgment outside congestion resets it. |
+
+The five seeds pass with these rules.

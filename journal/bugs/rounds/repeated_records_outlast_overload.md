@@ -1,4 +1,4 @@
-# Replies to repeated records outlasted an overload (partly fixed)
+# Replies to repeated records outlasted an overload
 
 A model found it in the `overload` scenario with 1,000 devices on Wi-SUN, where half of all frames are lost until 40 s before cycle 3. No device was on time in that cycle.
 
@@ -25,10 +25,12 @@ The two conditions were not measured separately. On seed 1, `streaming` and `rai
 
 **Test.** `a_repeated_record_is_not_forwarded_until_an_outcome_can_have_acknowledged_it` has a case for each condition.
 
-**Still open.** At commit b9b00771, all devices were on time on these seeds. With the fix on commit 9cc48360, 1,000, 0 and 0 are, with the last binding answers at 29.5, 45.6 and 50.3 s, so the table's gain depends on how the overload's last round ends. On both late seeds that round reached into the window. Seed 8502 still had 368 kB of single outcomes, and seed 2 had 218 kB of tables. That commit was not run without the fix.
+**What that left.** At commit b9b00771, all devices were on time on these seeds. With the fix on commit 9cc48360, 1,000, 0 and 0 are, with the last binding answers at 29.5, 45.6 and 50.3 s, so the table's gain depends on how the overload's last round ends. On both late seeds that round reached into the window. Seed 8502 still had 368 kB of single outcomes, and seed 2 had 218 kB of tables. That commit was not run without the fix.
 
 In the table's runs, the binding round lacks 2 to 69 devices, and a second round settles at 47 to 54 s. Their traces show these remaining causes:
 
 - Seed 1: a device's limit on records held its reading until 12.6 s after the window.
 - Seed 2: site members that have missed several rounds fetch whole tables of 5 kB, each for itself, during the input window. A shard's batch took 10 s for 12 hops.
 - Seed 8502: the previous round's outcome arrives until 8 s before the window's end, and a shard's batch took 7 s for 15 hops.
+
+**Second fix.** Those rounds reached into the window because the links took heavy loss for failures, and reported no congestion. [Metastable failures](../../decisions/metastable-failures.md#the-overload-that-only-the-radio-saw) has the rules and their figures.

@@ -5,5 +5,6 @@ mod connection;
 mod delivery;
 mod frame_size;
 mod invalid_input;
+mod mac_retries;
 mod measurement;
 mod network;

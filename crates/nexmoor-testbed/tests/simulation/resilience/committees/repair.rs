@@ -339,3 +339,16 @@ fn restarted_members_return_although_a_neighbor_probes_the_root() {
 fn known_issue_feigned_congestion_keeps_restarted_members_from_their_seats() {
     assert_members_return(Envelope::MAX_QUEUEING_DELAY_S);
 }
+
+#[test]
+fn every_site_has_its_planned_members_before_the_second_cycle_after_their_restart() {
+    let mut run = Run::start(&generate_mesh(Topology::Dense, 30, 1, 120.0));
+    let planned = run.get_configuration().regions.clone();
+    let victims = Vec::from_iter(planned[0].0.iter().filter_map(|site| site.members.last().copied()));
+    inject_fault(&mut run.simulation, FaultKind::Crash, &victims, 240.0);
+    run.simulation.run_for(239.0);
+    let sites = run.get_configuration().regions[0].clone();
+    assert!(victims.len() == 3 && victims.iter().all(|node| !sites.contains(*node)), "{sites:?}");
+    run.simulation.run_for(120.0);
+    assert_eq!(run.get_configuration().regions, planned);
+}

@@ -1,0 +1,53 @@
+//! A link on a radio that declares MAC retries. The losses are those that remain after the retries.
+
+use std::vec::Vec;
+
+use super::network::{HEADLINE_RADIO, Network};
+use crate::link::Priority;
+use crate::manifest::{Medium, Radio};
+use crate::time::Duration;
+
+const WISUN: Radio =
+    Radio { medium: Medium::Hopping, mac_retry_count: 7, frame_overhead_bytes: 100, ..HEADLINE_RADIO };
+
+fn set_loss(network: &mut Network, loss: f64) {
+    network.nodes.iter_mut().for_each(|node| node.losses.fill(loss));
+}
+
+#[test]
+fn a_train_of_frames_gets_one_acknowledgment_and_no_retransmission() {
+    let mut network = Network::connect_nodes(WISUN, 1, &[(0, 1, 0.0)]);
+    network.capture = Some(Vec::new());
+    (0..4).for_each(|key| network.send_message(0, 0, key, Priority::Critical, &[key as u8; 1000]));
+    network.run_until_idle();
+    let senders = Vec::from_iter(network.capture.iter().flatten().map(|(sender, _)| *sender));
+    assert_eq!(senders, [0, 0, 0, 0, 1]);
+}
+
+#[test]
+fn frequent_timeouts_are_an_overload_only_under_mac_retries_and_only_while_they_last() {
+    for (radio, expected) in [(WISUN, [true, false]), (Radio { mac_retry_count: 0, ..WISUN }, [false; 2])] {
+        let mut network = Network::connect_nodes(radio, 1, &[(0, 1, 0.0)]);
+        let verdicts = [0.35, 0.0].map(|loss| {
+            set_loss(&mut network, loss);
+            for _ in 0..30 {
+                network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
+                network.run_until_idle();
+            }
+            network.nodes[0].links.is_overloaded()
+        });
+        assert_eq!(verdicts, expected, "mac_retry_count {}", radio.mac_retry_count);
+    }
+}
+
+#[test]
+fn an_outage_is_neither_an_overload_nor_loss() {
+    let mut network = Network::connect_nodes(WISUN, 1, &[(0, 1, 0.0)]);
+    set_loss(&mut network, 1.0);
+    network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
+    network.run_for(Duration::from_secs(120));
+    set_loss(&mut network, 0.0);
+    network.run_until_idle();
+    let links = &network.nodes[0].links;
+    assert_eq!((links.is_overloaded(), links.get_link_statistics(0).loss), (false, 0.0));
+}
