@@ -228,6 +228,9 @@ impl ShardCollector {
         let (record, version) = (&signed.content, signed.content.record_version);
         let (held, is_reading) = (self.find_record(record.node), (context.is_window_reading)(record));
         let is_new_reading = is_reading && held.is_none_or(|held| held.input != record.input);
+        // The storing site waits for the successor of a provisional record, even if the poll had heard an earlier final one.
+        let is_awaited =
+            is_new_reading || (!record.is_provisional && held.is_some_and(|held| held.is_provisional));
         let is_further = is_new_reading && held.is_some_and(context.is_window_reading);
         if let Some(poll) = self.poll.as_mut().filter(|poll| answers_poll(context, record, poll.round)) {
             // While records arrive, the others may be in a queue.
@@ -265,7 +268,7 @@ impl ShardCollector {
         // An unconfirmed boot waits for a round or for a hint.
         let boot_count = record.ancestry.boots.len();
         let is_urgent = record.trigger == RoundTrigger::FullPoll
-            || (context.window_start.is_none() && self.aggregator.get_gather().is_none() && is_new_reading)
+            || (context.window_start.is_none() && self.aggregator.get_gather().is_none() && is_awaited)
             || (!record.is_input_current || boot_count > 0)
                 && passed
                     .as_ref()

@@ -519,7 +519,10 @@ impl Submitter {
     pub fn advance_state(&mut self, context: &Context<'_>) -> Vec<Action> {
         // No round can serve a client whose reading is held.
         let release_time = self.find_release_time(context);
-        let need = release_time.map_or(context.draft.need, |_| context.draft.need.min(Need::Update));
+        // A client that waits during its write would otherwise have the record of the previous input sent and confirmed again.
+        let is_held = release_time.is_some()
+            || (context.is_in_shard() && context.draft.is_writing && context.draft.is_confirmed);
+        let need = if is_held { context.draft.need.min(Need::Update) } else { context.draft.need };
         let context = &Context { draft: Draft { need, ..context.draft }, ..*context };
         let (mut actions, flags) = (Vec::new(), self.select_flags(context));
         // A record that is needed is repeated instead.

@@ -264,3 +264,11 @@ fn a_device_that_does_not_follow_the_windows_answers_the_reminder_for_good() {
         [vec![FINAL, send_once(LEADER)], vec![]]
     );
 }
+
+#[test]
+fn a_client_that_waits_during_its_write_has_no_earlier_record_sent_again() {
+    let mut device = Device::new();
+    device.store_input(5.0);
+    device.draft = Draft { need: Need::Round, is_changed: true, is_writing: true, ..device.draft };
+    assert_eq!(device.run_pass(25.0, None), []);
+}

@@ -377,3 +377,16 @@ fn a_poll_asks_a_device_whose_record_was_dropped_although_the_storing_leader_hol
     assert!(fixture.collector.pool.is_empty());
     assert_eq!(fixture.collector.get_poll().unwrap().unheard, [0, 1, 2, 3].map(NodeId).into());
 }
+
+#[test]
+fn the_successor_of_a_provisional_record_closes_a_batch_at_once_after_the_poll() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    let provisional = Record { is_provisional: true, ..create_record(0, 2) };
+    assert!(fixture.send_record(19, provisional.clone()));
+    assert!(fixture.poll_batch(21).is_some());
+    fixture.confirm_batches();
+    let record_version = create_record(0, 3).record_version;
+    assert!(fixture.send_record(21, Record { is_provisional: false, record_version, ..provisional }));
+    assert_eq!(fixture.poll_batch(21).map(|(nodes, _)| nodes), Some(Vec::from([0])));
+}
