@@ -22,6 +22,8 @@ use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The devices around the candidates of which the absent and unreachable ones are probed with them.
 const NEARBY_NODE_COUNT: usize = 128;
+/// The rounds that returns start in one cycle: one for each site of a region, and one for the other committees.
+const MAX_RETURN_ROUND_COUNT: usize = 4;
 
 /// Returns the devices that enough members of `root` have reported for `round`. The signatures are not verified here.
 pub(super) fn find_unresponsive(
@@ -115,6 +117,8 @@ pub(crate) struct EvictionMonitor {
     findings: Findings,
     /// The trigger of a round on the latest membership and on `findings`: urgent if it would replace a member.
     trigger: RoundTrigger,
+    /// The latest cycle in which planned members could return, and the rounds that were asked for that.
+    return_rounds: (u64, BTreeSet<Round>),
     /// Whether every probe has a result that the root confirms.
     is_resolved: bool,
 }
@@ -269,6 +273,17 @@ impl EvictionMonitor {
         root.members.iter().copied().filter(is_answered).for_each(|member| call.remove_recipient(member));
     }
 
+    /// Returns whether a return may start the next round. The limit ends the rounds for one that none of them completes.
+    fn admit_return_round(&mut self, runtime: &Runtime) -> bool {
+        let (cycle, round) = (runtime.environment.get_cycle_position().cycle, runtime.get_next_round());
+        if self.return_rounds.0 != cycle {
+            self.return_rounds = (cycle, BTreeSet::new());
+        }
+        let rounds = &mut self.return_rounds.1;
+        rounds.extend((rounds.len() < MAX_RETURN_ROUND_COUNT).then_some(round));
+        rounds.contains(&round)
+    }
+
     /// Computes whether the next round would replace a member, and notes the candidates that have to answer first.
     fn update_forecast(&mut self, runtime: &Runtime) {
         let (mesh, configuration, previous) =
@@ -366,7 +381,8 @@ impl EvictionMonitor {
                 && runtime.can_reach_council()
         };
         let Some(root) = find_own_root(runtime, &configuration).filter(is_responsible) else {
-            *self = Self { tasks: core::mem::take(&mut self.tasks), ..Self::default() };
+            let Self { tasks, return_rounds, .. } = core::mem::take(self);
+            *self = Self { tasks, return_rounds, ..Self::default() };
             return;
         };
         if self.candidates.0 != previous.configuration_round {
@@ -424,6 +440,9 @@ impl EvictionMonitor {
         if findings != self.findings {
             self.findings = findings;
             self.update_forecast(runtime);
+            if self.trigger == RoundTrigger::Background && !self.admit_return_round(runtime) {
+                self.trigger = RoundTrigger::None;
+            }
             runtime.environment.request_pass();
         }
     }
