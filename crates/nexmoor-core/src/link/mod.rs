@@ -194,6 +194,11 @@ impl Links {
         }
     }
 
+    /// Drops the expired messages, as congestion does.
+    pub fn remove_expired_messages(&mut self, now: Instant) {
+        self.peers.iter_mut().for_each(|peer| peer.remove_expired_messages(now));
+    }
+
     /// Sets whether there are long queues at this device or near it. Expired messages are then dropped, and where frames
     /// collide without MAC retries, the device has one data frame in flight.
     pub fn set_congested(&mut self, is_congested: bool) {

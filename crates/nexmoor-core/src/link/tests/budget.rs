@@ -84,10 +84,10 @@ fn background_data_fills_its_frames_under_mac_retries() {
     assert!(duration < Duration::from_secs(3), "12 kB took {duration:?}");
 }
 
-/// Returns a link under MAC retries whose sender has queued `count` critical messages, each of which fills most of a frame.
-fn send_frames_under_mac_retries(count: u64) -> Network {
+/// Returns a link on a colliding medium whose sender has queued `count` critical messages, each of which fills most of a frame.
+fn send_frames(count: u64, mac_retry_count: u8) -> Network {
     let mut network = Network::connect_nodes(
-        Radio { mac_retry_count: 7, medium: crate::manifest::Medium::Hopping, ..HEADLINE_RADIO },
+        Radio { mac_retry_count, medium: crate::manifest::Medium::Hopping, ..HEADLINE_RADIO },
         0,
         &[(0, 1, 0.0)],
     );
@@ -98,7 +98,7 @@ fn send_frames_under_mac_retries(count: u64) -> Network {
 
 #[test]
 fn frames_share_late_acknowledgments_under_mac_retries() {
-    let mut network = send_frames_under_mac_retries(12);
+    let mut network = send_frames(12, 7);
     network.run_until_idle();
     let count_frames = |node| network.capture.iter().flatten().filter(|(sender, _)| *sender == node).count();
     assert_eq!(network.get_messages(1).count(), 12);
@@ -106,10 +106,12 @@ fn frames_share_late_acknowledgments_under_mac_retries() {
 }
 
 #[test]
-fn a_congested_device_waits_for_each_acknowledgment() {
-    let mut network = send_frames_under_mac_retries(12);
-    network.nodes[0].links.set_congested(true);
-    network.run_until_idle();
-    let ack_count = network.capture.iter().flatten().filter(|(sender, _)| *sender == 1).count();
-    assert!(ack_count >= 11, "{ack_count} acknowledgments");
+fn a_congested_device_waits_for_each_acknowledgment_only_without_mac_retries() {
+    let [without_count, with_count] = [0, 7].map(|mac_retry_count| {
+        let mut network = send_frames(12, mac_retry_count);
+        network.nodes[0].links.set_congested(true);
+        network.run_until_idle();
+        network.capture.iter().flatten().filter(|(sender, _)| *sender == 1).count()
+    });
+    assert!(without_count >= 11 && with_count <= 6, "{without_count} and {with_count} acknowledgments");
 }
