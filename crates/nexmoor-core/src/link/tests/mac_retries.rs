@@ -34,6 +34,7 @@ fn frequent_timeouts_are_an_overload_only_under_mac_retries_and_only_while_they_
                 network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
                 network.run_until_idle();
             }
+            network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
             network.nodes[0].links.is_overloaded()
         });
         assert_eq!(verdicts, expected, "mac_retry_count {}", radio.mac_retry_count);
@@ -48,6 +49,7 @@ fn an_outage_is_neither_an_overload_nor_loss() {
     network.run_for(Duration::from_secs(120));
     set_loss(&mut network, 0.0);
     network.run_until_idle();
+    network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
     let links = &network.nodes[0].links;
     assert_eq!((links.is_overloaded(), links.get_link_statistics(0).loss), (false, 0.0));
 }
