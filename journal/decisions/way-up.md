@@ -85,6 +85,13 @@ In `streaming`, 1,000 devices each submit every 10 to 60 s, and every client wai
 The price is that a waiting client among hundreds gets its round after up to half a period, and not after about 30 s. If all sensors stop at once, a shard's records leave up to 7.5 s later than they would have. That case was not measured.
 A flush still takes about three rounds, and the busiest device sends over 1 MB a cycle.
 
+On seeds 4 to 6, only 78% were then on time. A count of the messages in each 4 s showed 20 records a second during the scheduled round, although new readings wait for its outcome. One device's events explained it: its record left 5 ms before its input was stored.
+The client was already waiting while the input was still being written, so the submitter sent the previous input's record again, and drew a receipt. It now waits for the write.
+
+In the same run a region closed at 29 s. Its collecting leader had ended the poll, and the storing leader still waited for that shard. By reading, a provisional record that follows a final one causes that, since its successor was held as part of the stream. That successor now closes a batch at once, and that cycle took 23 s instead of 59 s.
+
+With both rules, 95.5% of those nine cycles' answers are on time. The late ones are of seed 6, where batches took 7 s for 18 hops, and the next round began during the release. The busiest device still sends 1 MB.
+
 ## What failed
 
 - **Link parameters.** Eleven variants on 1,000 devices, judged by the delays of 100,000 hops: shorter or no pauses, shorter timeouts, earlier or later acknowledgments, a longer listening pause, two frames in flight, frames of 600 B. None lowered the mean by more than 4%, and frames of 600 B raised it by 8%.
