@@ -111,9 +111,45 @@ That run also failed checks without a fault. The devices' stopping rule assumed 
 
 On 90 real agents with shard units, and 40 with a unit for each device, I killed, paused and wiped agents 2 to 8 s after the input window, up to all of them at once. All 12 cycles settled without a wrong answer, within 15 s and 29 s of the last fault.
 
+## A transient aquifer on 4,000 devices
+
+Its heads took 45 to 49 s in a first cycle and 39 to 40 s in the second, on three seeds with `storage_m2` of 100. The target is 40 s. The table counts from the proposal, which is made 9 to 18 s after the window, and which no iteration affects.
+
+On an idle radio, a crossing between the root and a first storing site takes 3 s, and the way from there to the devices 2.5 s. With shards, the chain has three crossings, the task and the commit (2 s each), two exchanges (2 s each), the council's vote (1.5 s) and that way down.
+That roofline is 21 s. Collisions with the first outcome made it 31 s.
+
+| change | from the proposal to the heads | runs |
+| --- | --- | --- |
+| shards, as above | 30.5 to 34.6 s | 6 |
+| regions (`block_jacobi`), from the decision on | 29 to 32 s | 4 |
+| shards with overlap 6, which needs one exchange | 34 s | 2 |
+| shards; the second outcome as an update, and announced as late as a first one | 29 to 31 s | 4 |
+| and commits at the highest priority, and updates that cross the council sent early too | 26 to 30 s | 5 |
+| that with regions, from the endorsement on | 25 to 28 s | 4 |
+| **regions at the computing sites** | 21.5 to 27.5 s | 9 |
+| that, with the commits for the first site at a low priority | 23 to 46 s | 4 |
+
+**The second outcome.** A device timed its announcement from the first outcome of the snapshot, so it announced the second at once. Its neighbors then fetched what was on its way: 2,000 copies of 620 bytes, against 3 with `direct`.
+The second part also repeated the header and the tags. As an update it has 240 bytes instead of 560. Together they took the way down from 5 s to 3 s, but the check slowed by as much until the commits could overtake the parts.
+
+**The computing sites** hold the table, lie 10 to 25 hops from the root instead of up to 37, and relay no outcome. A five-minute step needs one exchange between the regions at an overlap of 7, and each host solves about a fifth of the rows.
+This is the design that I had rejected for a steady aquifer on 1,000 devices, where two hosts solve 75% each. So the planner takes regions only for a local system, and only within a third of the rows.
+
+Two things went wrong there. In one run another site had certified the summary, so the host had no table, and the heads took 87 s. It now fetches the table when it is asked for its commit, and that run took 45 s.
+And commits that reached the first site after the result were dropped, which sent the proposer through that site's members one by one. They now count until the site has the values.
+
+| idea | why it was not built |
+| --- | --- |
+| Iterate on the guessed box before the summaries | The listed devices are not affine, and their corrections need an exchange of their own at 1e-9. |
+| Let the check ride on the decision | The right-hand side follows from the proposal, so the decision would wait for the iteration. |
+| Let the council, and not the site, wait for the decision | The decision's way out is on the critical path in two of three traces, so it may gain 2 s. The aggregates would then collide with the decision's votes. |
+
+**The overlap.** With an ideal medium, a tie in bytes selected 8 exchanges at overlap 3, and two hosts 38 hops apart took 30.1 s on seed 2. At overlap 9 it took 27.7 s. The planner there minimizes bytes times seconds.
+On Wi-SUN that rule selects overlap 10, which gained the heads nothing in six cycles of 1,000 devices and cost the allocation 4 s, so bytes still decide there.
+
 ## What is left
 
-- The check still crosses the center twice, which takes 8 to 10 s at 4,000 devices. Only an iteration on the speculated columns, before the summaries, would avoid that.
+- The check still crosses the center twice, which takes 11 to 14 s at 4,000 devices with the way down. The goal of 25 s needs a design without that, and `auto` stays with `direct` there.
 - A value that a relay drops comes again only after half a phase timeout. In the first cycle of seed 1, before the corrupt relays were known, the last commit came 16 s after the median one, and the cycle took 62 s. Values have no acknowledgment, so a shorter timeout would repeat all of them.
 - Half of a value's 125 bytes are its signature.
 - A transient aquifer saves its heads in a further round, whose new input snapshot runs the iteration again.

@@ -34,7 +34,36 @@ The size of the saving batch decides whether a large mesh keeps up. With a trans
 
 At 21 kB a batch took over 20 s on one route. Its round timed out, each retry sent it again, and the late binding round pushed the next save into the next window.
 
-Not tried: leaving the state out of the batch, since most site members can compute it; sending a device only its own balances; forecasting the curtailment.
+Not tried: leaving the state out of the batch, since most site members can compute it.
+
+## Shorter rounds with state
+
+Seconds from the proposal to the last device, for 4,000 devices on Wi-SUN with a transient aquifer. Each figure is one run of seed 1, as first cycle / second cycle, and the rest of the round changed between the rows.
+
+| change | allotments | each farm's mean as the reference | `curtail` |
+| --- | --- | --- | --- |
+| before | 25 / 19 | 39 / 38 | 13 / 22 |
+| the fixed part of the outcome leaves with the endorsement | 18 / 23 | 50 / 33 | |
+| that part at a lower priority than the phases | 21 / 18 | 36 / 28 | |
+| forecasts read the stored heads | | | 14 / 21 |
+
+A part had 1,000 to 1,350 bytes with every group's value, and all of it waited for the last phase. The way down fell from 7 to 11 s to under 4 s, but the early bytes slowed the phases by as much until those could overtake them.
+
+With `curtail`, the second cycle now takes no phase. It was no faster, since 10 bytes for each stored head split every part into cells. Those now take under 5 bytes.
+Under caps, a forecast now supplies the price while no cap above 0 is expected to bind, and leaves out the exhausted groups. With six exhausted farms and ample allotments elsewhere, the second cycle took no phase and 30 s in all.
+
+Still slow: a first cycle under caps takes a retry; a cycle in which 15 farms ran out at once took 63 s; and a reference by group takes three phases.
+To speculate on that reference, a box needs an interval for each farm that spans two regions. Sending a device only its own groups' values would save more, but every answer promises all of them.
+
+## State that depends on an iteration
+
+When the log abandoned an iteration, a balance or an aquifer downstream was lost, since valves may have acted on a result that no site could produce.
+
+| option | verdict |
+| --- | --- |
+| Count the cycle as skipped | It would silently drop water that was pumped. |
+| The council stores the certificate before a downstream stage begins, and refuses to abandon it | Sound, but a further vote in every such round, and the values can still be lost with their site. |
+| **The planner refuses such a workflow** | Chosen. A mean and a solve have methods without an iteration, which are faster too. An iterating stage may still keep its own state. |
 
 ## Wrong guesses
 

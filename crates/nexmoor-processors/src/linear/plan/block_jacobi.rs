@@ -4,6 +4,7 @@ use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use nexmoor_core::manifest::Medium;
 use nexmoor_core::{Mesh, ZoneId};
 
 use crate::linear::block_jacobi::BlockJacobiPlan;
@@ -85,8 +86,8 @@ fn select_overlap(
     Some((candidates[index], build_subdomains(mesh, system, candidates[index])?))
 }
 
-/// Returns the overlap with which the exchanges take the fewest bytes, and its subdomains. Those bytes share the
-/// few links between farms, so they decide the time.
+/// Returns the overlap with which the exchanges take the fewest bytes, and its subdomains. Those bytes collide on the few links
+/// between farms, so they decide the time. Where frames do not collide, the time of the exchanges weighs as much.
 fn select_cheapest_overlap(
     mesh: &Mesh,
     model: &Model<'_>,
@@ -94,17 +95,15 @@ fn select_cheapest_overlap(
     units: Decomposition,
     target: f64,
 ) -> Option<(Decomposition, Vec<Subdomain>)> {
+    let is_ideal = mesh.get_manifest().radio.medium == Medium::Ideal;
     let candidates = (0..=MAX_SHALLOW_OVERLAP).map_while(|overlap| {
         let decomposition = Decomposition { overlap, ..units };
         let subdomains = build_subdomains(mesh, system, decomposition)?;
         let is_small =
             subdomains.iter().all(|subdomain| subdomain.extent.solved_count <= MAX_SUBDOMAIN_ROW_COUNT);
         is_small.then(|| {
-            (
-                model.predict_iteration(system, &subdomains, units.has_shard_units, target).cost.bytes,
-                decomposition,
-                subdomains,
-            )
+            let cost = model.predict_iteration(system, &subdomains, units.has_shard_units, target).cost;
+            (cost.bytes * if is_ideal { cost.seconds } else { 1.0 }, decomposition, subdomains)
         })
     });
     candidates
