@@ -14,7 +14,7 @@ use crate::log::batches::{build_item, is_for_every_member};
 use crate::log::chunks::AttestedChunk;
 use crate::log::pool::RecordPool;
 use crate::log::previews::{MAX_PREVIEW_COUNT, encode_preview};
-use crate::manifest::{Medium, Sites};
+use crate::manifest::Sites;
 use crate::pipeline::has_quorum;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
@@ -24,9 +24,10 @@ use crate::transport::{Audience, get_confirmation_delay};
 use crate::wire::{Item, RequestBody, Statement, Threshold};
 use crate::{Instant, NodeId, ZoneId};
 
-/// A shorter preview would take about as long as it saves.
+/// In the window, a shorter preview would save less than a frame.
 const MIN_PREVIEW_BYTES: usize = 200;
-/// No further batch closes while a delta of this length is on its way.
+/// After the window, a shorter preview delays the last shards' batches by more than it saves. No further batch closes while a
+/// delta of this length is on its way to every member.
 const MIN_LONG_DELTA_BYTES: usize = 600;
 
 #[derive(Default)]
@@ -47,10 +48,8 @@ pub(super) struct DraftSender {
     summarizer: Option<NodeId>,
     /// The earliest time of the next report that the sites cannot store the draft.
     next_report: Instant,
-    /// The shard batches that have been queued for the signers in this round.
+    /// The shard batches that the signers have been sent in this round.
     forwarded: BTreeSet<Digest>,
-    /// Those of them that have yet to leave, and when the latest has arrived.
-    queued: (Vec<Item>, Instant),
 }
 
 /// Returns the members that may summarize a batch of `leader`, in the order in which they are asked. With `has_followers`, the
@@ -108,26 +107,11 @@ impl DraftSender {
             .for_each(|threshold| runtime.send_to_signers(&threshold, item));
     }
 
-    /// Queues `chunk`, which is packed in `item` and has arrived at `now`, for the signers.
-    pub fn queue_shard_batch(&mut self, now: Instant, chunk: &AttestedChunk, item: Item) {
+    /// Sends `chunk`, which is packed in `item`, to the signers.
+    pub fn send_shard_batch(&mut self, runtime: &mut Runtime, chunk: &AttestedChunk, item: &Item) {
         // A collecting leader repeats its batch when the confirmation is late, which is when the radio is busiest.
         if self.forwarded.insert(chunk.digest) {
-            self.queued.0.push(item);
-            self.queued.1 = now;
-        }
-    }
-
-    /// Sends the queued shard batches to the signers. While further ones `are_imminent`, that waits for a pause where frames
-    /// collide: this device cannot receive while it transmits, and the signers' acknowledgments would jam its other neighbors.
-    pub fn send_shard_batches(&mut self, runtime: &mut Runtime, are_imminent: bool) {
-        let environment = &mut runtime.environment;
-        let pause_end = self.queued.1 + environment.timing.get_hedge_delay(0);
-        let is_due = self.queued.0.is_empty()
-            || !are_imminent
-            || environment.mesh.get_manifest().radio.medium == Medium::Ideal
-            || environment.poll_deadline(Timer::ChunkFlush, pause_end);
-        if is_due {
-            core::mem::take(&mut self.queued.0).iter().for_each(|item| self.send_operand(runtime, item));
+            self.send_operand(runtime, item);
         }
     }
 
@@ -135,7 +119,9 @@ impl DraftSender {
     pub fn send_preview(&mut self, runtime: &mut Runtime, table: &Table) -> Option<()> {
         (!self.followers.is_empty() && self.previous_offer.is_none()).then_some(())?;
         let delta = encode_preview(table, runtime.find_decided_table(self.region)?, &self.previews)?;
-        (delta.len() >= MIN_PREVIEW_BYTES && self.previews.len() < MAX_PREVIEW_COUNT).then_some(())?;
+        let is_in_window = runtime.environment.get_cycle_position().is_in_window;
+        let min_bytes = if is_in_window { MIN_PREVIEW_BYTES } else { MIN_LONG_DELTA_BYTES };
+        (delta.len() >= min_bytes && self.previews.len() < MAX_PREVIEW_COUNT).then_some(())?;
         let item = Item::Preview(runtime.get_next_round(), self.region, delta.clone());
         runtime.send_item(Audience::Committee, &self.followers, &item);
         self.previews.push(delta);

@@ -201,18 +201,13 @@ impl FullPoll {
         self.early_end.map(|time| if self.batch_times.contains_key(&shard) { self.end + grace } else { time })
     }
 
-    /// Returns whether at most a quarter of the shards are awaited.
-    pub fn is_nearly_answered(&self) -> bool {
-        4 * self.list_awaited_shards().count() <= self.shards.len()
-    }
-
     /// Returns whether a preview is due: once after the early batches, and whenever the number of awaited shards has fallen to a
     /// half and a quarter. Its transmission would otherwise collide with many batches.
     pub fn poll_preview(&mut self, context: &Context<'_>, actions: &mut Actions) -> bool {
         let (awaited_count, shard_count) = (self.list_awaited_shards().count(), self.shards.len());
         let stage = match self.early_end {
             _ if awaited_count == 0 => 0,
-            _ if self.is_nearly_answered() => 3,
+            _ if 4 * awaited_count <= shard_count => 3,
             None if 2 * awaited_count <= shard_count => 2,
             Some(time) if context.environment.now < self.end => u8::from(
                 self.shards.keys().all(|shard| self.batch_times.contains_key(shard))

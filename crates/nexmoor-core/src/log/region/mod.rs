@@ -218,7 +218,7 @@ impl RegionLeader {
         lacks_outcome
     }
 
-    /// Takes a batch that `source` offers, and queues it for the signers.
+    /// Takes a batch that `source` offers, and passes it on to the signers at once.
     pub fn handle_shard_batch(
         &mut self,
         runtime: &mut Runtime,
@@ -241,7 +241,7 @@ impl RegionLeader {
         self.end_polls(runtime, answered);
         if !is_held {
             let item = self.build_shard_item(runtime, chunk, false);
-            self.sender.queue_shard_batch(runtime.environment.now, chunk, item);
+            self.sender.send_shard_batch(runtime, chunk, &item);
         }
     }
 
@@ -383,9 +383,6 @@ impl RegionLeader {
         self.run_collector(runtime, batches, |collector, context, actions| {
             collector.advance_batch(context, progress, actions)
         });
-        let is_in_window = runtime.environment.get_cycle_position().is_in_window;
-        let poll = self.collector.get_delegating_poll().filter(|_| !is_in_window);
-        self.sender.send_shard_batches(runtime, poll.is_some_and(|poll| !poll.is_nearly_answered()));
         self.sender.advance_draft(runtime, &mut self.collector);
         if !is_proposed {
             self.send_notice(runtime);
