@@ -18,6 +18,7 @@ The [manual](../README.md#documentation) describes the present.
 | How does a reading reach the root sooner? | [way-up](decisions/way-up.md) |
 | Which cases still miss their targets? | [where-the-round-stands](decisions/where-the-round-stands.md) |
 | Why is the first cycle slow? | [first-cycle](decisions/first-cycle.md) |
+| Why is one region late in the first cycle? | [stragglers](decisions/stragglers.md) |
 | When does a device sign and send a record? | [submitter](decisions/submitter.md) |
 | What else used the radio during the binding round? | [binding-round-airtime](decisions/binding-round-airtime.md) |
 | How does the result reach the devices? | [outcomes](decisions/outcomes.md), [descent](decisions/descent.md) |

@@ -1,6 +1,6 @@
 # Why is the first cycle of 4,000 devices slow?
 
-The causes below have since been traced and removed. [The way up](way-up.md#why-the-first-cycle-was-slow) has the result.
+The causes below have since been traced and removed. [The way up](way-up.md#why-the-first-cycle-was-slow) has the result, and [stragglers](stragglers.md) the later ones.
 
 Figures are for `valley` on Wi-SUN, in seconds from the end of the input window, from `nexmoor simulate --cycles 1 --trace-rounds`. The scenario and the simulation have the same seed.
 

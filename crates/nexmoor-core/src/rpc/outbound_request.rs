@@ -36,8 +36,8 @@ pub(crate) enum Topic {
     FetchOutcome,
     /// By the hash of what is fetched.
     Fetch(Digest),
-    /// The same for a table that only the leader of this device's site is asked for.
-    SiteFetch(Digest),
+    /// Of a table for which no round waits: by its digest, and by whether only one member of this device's site is asked.
+    SpareFetch(Digest, bool),
     Probe(ProbeTarget),
     Collect(ZoneId),
     Poll(ZoneId),

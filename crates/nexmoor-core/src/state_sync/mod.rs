@@ -53,12 +53,14 @@ impl Fetch {
                     Dependency::Table(_) | Dependency::TableDelta(..) | Dependency::Details(..)
                 )
             });
+            let response_time = match topic {
+                // A repetition would draw a second copy onto a long route.
+                Topic::SpareFetch(_, false) => environment.timing.get_round_timeout() / 2,
+                _ => environment.timing.get_local_timeout() * is_long.into(),
+            };
             OutboundRequest {
                 data: self.data,
-                policy: RetryPolicy {
-                    response_time: environment.timing.get_local_timeout() * is_long.into(),
-                    ..RetryPolicy::DEFAULT
-                },
+                policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
                 ..OutboundRequest::new(Audience::Any, holders, Item::Fetch(self.dependencies))
             }
         });

@@ -12,7 +12,7 @@ use crate::runtime::{Runtime, Verdict};
 use crate::table::Table;
 use crate::timer::Timer;
 use crate::transport::Audience;
-use crate::wire::{Dependency, Item};
+use crate::wire::{Dependency, Item, UsedCycles};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// Returns the members that may hold the state of `region`, in the order in which they are asked: this device's own site,
@@ -135,10 +135,16 @@ impl TableSync {
 
     /// Returns whether a spare member leaves the radio to the rounds. A table is the longest item, and is outdated if it
     /// arrives after the next decision.
-    fn poll_pause(&mut self, Runtime { environment, transport, .. }: &mut Runtime) -> bool {
+    fn poll_pause(&mut self, runtime: &mut Runtime) -> bool {
+        let has_bound_cycle = runtime.get_latest_proposal().used_cycles != UsedCycles::default();
+        let Runtime { environment, transport, .. } = runtime;
         let (start, position) =
             (*self.lacking_since.get_or_insert(environment.now), environment.get_cycle_position());
+        // The first table is never outdated, since it has the boots, which are half of every later one.
+        let is_time_left = !position.is_in_window
+            && position.elapsed + environment.timing.get_local_timeout() < position.period;
         let is_round_near = !environment.fits_before_scheduled_round()
+            && (has_bound_cycle || !is_time_left)
             && (position.is_in_window || position.elapsed * 2 > position.period + position.window);
         let congestion_end = environment.congestion.excuse_wait(start, position.period);
         transport.poll_binding_round(environment)
@@ -176,23 +182,41 @@ impl TableSync {
         {
             return;
         }
-        // A leader that refuses is usually still fetching, and each member's own copy would share that route.
+        // An adjacent earlier member relieves the leader, which would otherwise send every copy.
+        let members = site.map_or_else(Vec::new, |site| {
+            runtime.transport.list_reachable(&runtime.environment, &site.members)
+        });
+        let earlier = members.into_iter().take_while(|member| *member != node);
+        let source =
+            earlier.filter(|member| runtime.environment.mesh.are_neighbors(node, *member)).last().or(leader);
+        // A source that refuses is usually still fetching, and each member's own copy would share that route.
         let leader_end = time + runtime.environment.timing.get_round_timeout() * 2;
-        let leader = leader.filter(|_| {
+        let source = source.filter(|_| {
             is_idle
                 && !is_moving
                 && is_later
                 && !runtime.environment.poll_deadline(Timer::SpareTableFetch, leader_end)
         });
         let base = self.decided[0].as_ref().map(|base| base.get_digest().to_prefix());
-        for (id, _) in self.lacking.iter().copied() {
+        let is_background = is_idle && !is_moving;
+        let mut lacking = self.lacking.clone();
+        lacking.sort_by_key(|(_, round)| core::cmp::Reverse(*round));
+        for (id, _) in lacking {
             let table = base.map_or(Dependency::Table(id), |base| Dependency::TableDelta(id, base));
             let dependencies = Vec::from([runtime.describe_lacking_decision(), table]);
-            let (topic, holders) = match leader {
-                Some(leader) => (Topic::SiteFetch(id), Vec::from([leader])),
+            let (topic, holders) = match source {
+                Some(source) => (Topic::SpareFetch(id, true), Vec::from([source])),
+                None if is_background => {
+                    (Topic::SpareFetch(id, false), list_region_holders(runtime, self.region))
+                }
                 None => (Topic::Fetch(id), list_region_holders(runtime, self.region)),
             };
-            Fetch { id, dependencies, holders, data: Vec::new() }.publish_topic(runtime, topic);
+            let is_refused =
+                Fetch { id, dependencies, holders, data: Vec::new() }.publish_topic(runtime, topic);
+            // An earlier table is either outdated once the latest has arrived, or a short difference from it.
+            if is_background && (!is_refused || source.is_some()) {
+                break;
+            }
             // A repetition would queue a second copy behind the first.
             if let Some(call) = runtime.rpc.get_call(topic).filter(|_| is_moving) {
                 call.record_progress(time);

@@ -604,6 +604,15 @@ impl ShardCollector {
             self.inform_signers(context, &mut actions);
         }
         let is_expected = |node: &NodeId| (context.is_reachable)(*node);
+        // One silent device is probably dead, but several are usually behind one jammed link.
+        if let Some((poll, gather)) = self.get_open_poll().zip(self.aggregator.get_gather())
+            && poll.times.has_window()
+            && gather.deadline <= now
+            && gather.awaited.iter().filter(|node| is_expected(node)).count() > 1
+        {
+            let PollTimes { earliest_end, deadline, .. } = poll.times;
+            self.aggregator.handle_event(Event::Extended(deadline + (deadline - earliest_end) / 2));
+        }
         match self.aggregator.get_action(now, self.find_trigger_time(context), is_expected) {
             aggregator::Action::Close(cause) => {
                 self.close_batch(context, cause != Cause::Trigger, &mut actions)

@@ -74,6 +74,7 @@ pub(crate) struct Context<'a> {
     /// Whether the scheduled round is too near for any other.
     pub is_scheduled_round_next: bool,
     pub has_replicas: bool,
+    /// Whether the log has been started, and no known failure cuts this device off from the council.
     pub can_reach_council: bool,
     /// The time within which a record nearly always reaches its leader.
     pub timeout: Duration,

@@ -37,7 +37,7 @@ fn call_with_context<T>(runtime: &mut Runtime, draft: Draft, update: impl FnOnce
         window_end_s: policy.get_window_end(position.cycle).as_secs(),
         is_scheduled_round_next: !environment.has_spare_time(),
         has_replicas: policy.input_replicas > 0,
-        can_reach_council: runtime.can_reach_council(),
+        can_reach_council: runtime.can_reach_council() && runtime.get_log_id().is_some(),
         timeout: environment.timing.get_timeout(0),
         round_timeout,
         queueing_allowance: environment.get_queueing_allowance(),

@@ -128,6 +128,19 @@ fn a_shard_without_a_batch_is_carried_and_its_devices_turn_to_the_storing_site()
 }
 
 #[test]
+fn a_repeated_poll_brings_the_lost_batches_of_a_shard_into_the_binding_round() {
+    let mut simulation = start_settled_mesh(&create_shards());
+    let (shard, _) = select_shard(&simulation);
+    simulation.run_until(PERIOD_S - 1.0);
+    drop_items(
+        &mut simulation,
+        move |item| matches!(item, Item::ShardBatch { batch, is_offer: true, needs_reply: false } if batch.header.shard == shard),
+    );
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    assert_eq!(run_binding_round(&mut simulation, &nodes), Some(192.0));
+}
+
+#[test]
 fn a_storing_site_that_restarts_before_the_window_unpacks_the_batches() {
     let mut simulation = start_settled_mesh(&create_shards());
     let members = simulation.get_mesh().get_first_configuration().regions[0].0[0].members.clone();

@@ -168,6 +168,17 @@ fn a_late_record_extends_the_wait_for_the_others() {
 }
 
 #[test]
+fn several_silent_devices_get_half_as_long_again() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..1);
+    assert_eq!(fixture.poll_batch(24), Some(([0].into(), Some([3].into()))));
+    assert_eq!(
+        [26, 29].map(|time_s| fixture.poll_batch(time_s)),
+        [None, Some(([].into(), Some([1, 2, 3].into())))]
+    );
+}
+
+#[test]
 fn only_an_urgent_record_closes_a_batch_in_the_window() {
     let mut fixture = Fixture::new();
     fixture.send_records(2, 0..1);
