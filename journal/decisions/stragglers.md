@@ -45,6 +45,7 @@ None of these exceeds two standard errors. The first stayed since it also moved 
 
 It is usually the leader of a third site, which sent the table to its four other members. They had not fetched the start-up round's table, so each copy had 6.5 kB instead of 3.3 kB, and cost four to five times that on the radio.
 Spare members now fetch that first table until shortly before the window, and each asks an adjacent earlier member of its site where there is one.
+On seeds 1, 12, 23 and 28, the busiest device then sent 198, 275, 159 and 205 kB, against 231, 299, 235 and 247 kB. The two rules were measured together, and other parts of the round changed in between.
 
 ## Wrong guesses
 
@@ -54,5 +55,9 @@ Spare members now fetch that first table until shortly before the window, and ea
 
 ## What is left
 
+With all of the above, seeds 1, 10, 12, 23 and 28 took 24.7, 26.6, 26.4, 23.1 and 29.1 s in one round each. Their slowest region's table reached its second site at 7.9 to 9.7 s. These are traced seeds, not new ones.
+
+- Three of those five still exceed 200 kB, on devices near the root. Members that have missed the first table fetch a whole one, and the link survey and the new configuration add about 10 kB of messages.
+- In seed 3, a corrupt collecting leader leaves one link for its shard's records and for the batches of other shards. Most builds took 24 to 27 s, but two needed a second round, and took 41 and 64 s.
 - A corrupt device on the only short link within a region puts some shards 30 to 60 hops from their storing site. Seed 10 of 1,000 devices takes about 60 s before and after these changes, in warm cycles too.
 - A successor is a poor leader. The other members are neighbors of the corrupt one, so they are two or three hops from each other, and most records enter over one link.
