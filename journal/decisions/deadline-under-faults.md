@@ -88,6 +88,68 @@ That failed on `hopping` without MAC retries: the two tests that compare a poor 
 
 The successor of a dead leader now continues without a request: a shard's until the cutoff, and a region's for a round time after the decision.
 
+## What made `field` late after that
+
+Seeds 1 to 5 of 4,000 devices on Wi-SUN were on time for 97, 87, 87, 8 and 87% of their devices.
+
+| cause | points lost of 27 | evidence |
+| --- | --- | --- |
+| the first cycle | 10 | late in all five runs, and wholly so in four |
+| two regions 40 to 50 hops from the root | 16, all in seed 4 | The guess reached them after their summaries, so most rounds took a phase. Half a shard's records also shared one bridge with their trunk. |
+
+My first guess was that routes and moves repair too little. A comparison of each arrival with the shortest working path refuted the former: batches, summaries and outcomes take 0 to 2 hops more on average, even in the first cycle.
+An idle hop takes 75 ms. The seconds go to single hops at a busy relay, and to the three causes below.
+
+### Records that a relay drops before its test
+
+A neighbor's test ends 5 to 8 s into the window. By then a relay that drops or alters everything has taken the first records, about 20 in a first cycle. Their devices took the reminder for one that had crossed the record, and answered only the repeated poll after the window. Nearly every region had such a shard.
+
+| option | verdict |
+| --- | --- |
+| Answer every reminder. | It recovers no poll or request, and some reminders were dropped too. Not built. |
+| Test the neighbors before the window. | Firmware can turn corrupt at any time. Not built. |
+| **Keep what a neighbor is handed while its test is pending, and reroute that if it fails.** | Chosen. It sends nothing while all tests pass. |
+
+### An idle radio that counted as overloaded
+
+A radio is overloaded while a quarter of its latest frames have timed out, and its links then do not stall. That share changed only with further frames, so an idle device kept the value of its last burst. A dead link's queue also counted as waiting data, which made the device congested for as long as the link was dead.
+So 40% of the dead links took 7 to 29 s to be bypassed, instead of 3 s.
+
+The first cycle of 1,000 devices, seeds 1 to 3, each row on top of the one before:
+
+| change | last device, s | devices congested when a link falls silent |
+| --- | --- | --- |
+| none | 28.0, 23.4, 28.6 | |
+| retained envelopes, and 24 detours for a summary | 23.4, 20.1, 25.0 | 18% |
+| a silent peer's queue does not count | 28.7, 21.4, 23.6 | 14% |
+| **the share is reset after 10 s without an acknowledgment** | 17.9, 20.8, 21.7 | 4% |
+| it averages 32 frames instead of 12 | 23.6, 19.4, 18.8 | 1% |
+
+The last row was dropped, since one of two runs of `overload` was then late in the cycle after the fault. With all five rows, the first cycle of 4,000 devices went from 35, 36 and 43 s to 31, 29 and 35 s (seeds 2, 3 and 5).
+
+### A summary that met eight failed links
+
+A summary turned back four times within a second in a neighborhood with many failed links, and then vanished, by reading at the limit on detours. Its region was carried, and the last device settled after 97 s. The few items that a whole region waits for may now meet 24. That was seen once, and has no test.
+
+### Why a failover still takes 8 to 12 s
+
+| killed, 1,000 devices | all links have failed after | the successor then needs | added in all |
+| --- | --- | --- | --- |
+| proposer, before and after its proposal | 8.4 and 9.5 s | 4 s for the summaries; 7 s for both votes | 8.8 and 12.3 s |
+| leader of a first site | 9.5 s | 5 s for the shard batches | 10.4 s |
+| leader of a second site | 8 s | 4 s | 5.8 s |
+| the same four on `ideal` | 2.8 to 4.5 s | | 5.2 to 6.0 s |
+
+Deposing a leader once two of its links have failed would save up to 3 s on Wi-SUN and 1 s on `ideal`, which does not reach 8 s for the proposer. A leader on the path dies in under 1% of the cycles of `field`, and two false alarms at a jammed one may be as frequent, so I did not build it.
+
+### `dusk`
+
+Seeds 1, 4 and 5 of 1,000 devices were only 47 to 61% on time. With a fifth of the devices off or cut off, the mesh is close to falling apart: one round took 236 hops, 84 of them between devices and their collecting leader. Three further causes were seen, and only the first was addressed:
+
+- A moved mesh kept its placement after the devices had returned, since the survey stood for 8 cycles. A change in the number of absent devices now ends it. Its gain was not measured.
+- A collecting site was cut off from its shard, so 50 devices sent their records over 25 to 50 hops. Collecting sites do not move.
+- Seed 5 did not move at all. By reading, that is because a congested mesh never surveys its links.
+
 ## Open
 
 - The first cycle of `field` with 4,000 devices is late on most seeds, and it is an eighth of that benchmark. Its last summaries reach the root after 17 to 22 s. It also waits for late sources past the cutoffs, since they have no previous input.
