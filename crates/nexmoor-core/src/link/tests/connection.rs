@@ -179,6 +179,22 @@ fn learns_a_delay_that_differs_from_the_expected_one() {
 }
 
 #[test]
+fn a_congested_device_gives_up_on_a_suspected_peer_sooner() {
+    let radio = crate::manifest::Radio { mac_retry_count: 7, ..HEADLINE_RADIO };
+    let verdict_times = [false, true].map(|is_suspected| {
+        let mut network = Network::connect_nodes(radio, 0, &[(0, 1, 0.0)]);
+        (0..2).for_each(|node| network.nodes[node].losses[0] = 1.0);
+        network.nodes[0].links.set_congested(true);
+        network.send_message(0, 0, 0, Critical, &[1; 400]);
+        if is_suspected {
+            network.nodes[0].links.record_suspicion(0);
+        }
+        network.run_until(|network| network.count_events(0, &Unresponsive(0)) == 1)
+    });
+    assert!(verdict_times[1] < verdict_times[0], "{verdict_times:?}");
+}
+
+#[test]
 fn under_mac_retries_a_mute_peer_stalls_first_and_fails_sooner_if_it_is_suspected() {
     let radio = crate::manifest::Radio { mac_retry_count: 7, ..HEADLINE_RADIO };
     let verdict_times = [false, true].map(|is_suspected| {
