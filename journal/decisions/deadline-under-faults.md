@@ -131,7 +131,7 @@ The last row was dropped, since one of two runs of `overload` was then late in t
 
 A summary turned back four times within a second in a neighborhood with many failed links, and then vanished, by reading at the limit on detours. Its region was carried, and the last device settled after 97 s. The few items that a whole region waits for may now meet 24. That was seen once, and has no test.
 
-### Why a failover still takes 8 to 12 s
+### Why a failover still misses 8 s
 
 | killed, 1,000 devices | all links have failed after | the successor then needs | added in all |
 | --- | --- | --- | --- |
@@ -142,6 +142,9 @@ A summary turned back four times within a second in a neighborhood with many fai
 
 Deposing a leader once two of its links have failed would save up to 3 s on Wi-SUN and 1 s on `ideal`, which does not reach 8 s for the proposer. A leader on the path dies in under 1% of the cycles of `field`, and two false alarms at a jammed one may be as frequent, so I did not build it.
 
+On later code, with other placements, the same four deaths added 6, 10, 31 and 10 s on Wi-SUN. In the third, two neighbors needed 15 s for their verdict, by reading because they were congested. A link test now limits that to five probes, and the successor took over after 12 s.
+That death still adds 25 s: the successor has only two links left, on which every shard's batches arrive twice, as a repetition and as the answer to its poll.
+
 ### `dusk`
 
 Seeds 1, 4 and 5 of 1,000 devices were only 47 to 61% on time. With a fifth of the devices off or cut off, the mesh is close to falling apart: one round took 236 hops, 84 of them between devices and their collecting leader. Three further causes were seen, and only the first was addressed:
@@ -150,8 +153,11 @@ Seeds 1, 4 and 5 of 1,000 devices were only 47 to 61% on time. With a fifth of t
 - A collecting site was cut off from its shard, so 50 devices sent their records over 25 to 50 hops. Collecting sites do not move.
 - Seed 5 did not move at all. By reading, that is because a congested mesh never surveys its links.
 
+On later code, seed 1 was 82% on time in its first nine cycles, against 44% before.
+
 ## Open
 
-- The first cycle of `field` with 4,000 devices is late on most seeds, and it is an eighth of that benchmark. Its last summaries reach the root after 17 to 22 s. It also waits for late sources past the cutoffs, since they have no previous input.
+- The first cycle of `field` with 4,000 devices is still late on most seeds, and it is an eighth of that benchmark. The untraced seeds 6 and 7 took 56 and 76 s, and seed 4 took 41 s, so the gain on seeds 2, 3 and 5 did not carry over. Their next two cycles were on time for at least 99% of the devices.
+  In seeds 4 and 7, routes of 40 to 55 hops have to be found during the window, and the guess reaches distant sites after 21 to 27 s. In seed 6, a stand-in leads a region, and its summarizing leader spends 10 s on fetching the table.
 - `nexmoor search --metastable --max-nodes 150 --seeds 2040..2080` fails 3 seeds instead of 2, all on `shared` without MAC retries, whose hop time did not change. The new one, 2054, needs 2.5 times its usual bytes after an overload. It was not traced.
 - The planner predicts 19.7 and 26 s for `valley` with 1,000 and 4,000 devices on Wi-SUN, which now take about 16 and 21 s. One seed of each is too little for a new fit.
