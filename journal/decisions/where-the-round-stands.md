@@ -43,3 +43,7 @@ In two traces of late first cycles, the regions' forecasts reached the root 9 s 
 | 9500342, 9500635, 9500926 | The last stage of a binding round stays `in_progress`. |
 | 9500165, 9500171, 9501414 | A device does not settle within the run: it lacks another's input, has an `input_conflict`, or is catching up. |
 | 9500532, 9500879, 9501106, 9501402 | The recovery takes 30 to 43 s. |
+
+Eight of these ten pass now, though any change reshuffles a seed. Only 9501414 is tied to a [fix](recovery-rounds.md#a-reused-summary-that-the-proposer-had-led).
+In 9500171, a device loses its disk and restarts again before its boot is confirmed, so nothing orders its two inputs. In 9500532, a device with an empty disk misses the first round, and waits 44 s for the scheduled one.
+Seed 9401913 takes about 180 s, and is not traced.

@@ -110,3 +110,8 @@ The two middle rows include three recoveries in which an outage and emptied disk
 | All devices restart, while some leaders stay off or have an old disk: 31 to 58 s. | Each device must find the dead ones anew, and the root waits for the announced batches. Twice the leader closed no batch for 19 and 33 s. Probably it had stored batches of that round before the restart, and kept its last two for a pause in the records. |
 
 **Failed attempt.** Letting every waiting proposer probe after two local timeouts, whatever its rank, changed nothing in a script with four failed proposers.
+
+## The audit under uneven load
+
+With the [rules for outages](../../decisions/recovery-rounds.md#fewer-bytes-and-waits-after-an-outage), eight audits of 12 to 120 agents ran side by side, at a load average of 80 to 170 on 32 cores. They used the seeds 101 to 108, and the phases `plain`, `default_schedule` and `committees`.
+None of their 121 recoveries was late, and no check failed. The median took 12 s, and the slowest just under 30 s. The audit injects one fault at a time, so it does not repeat the cases above.
