@@ -86,10 +86,13 @@ Each variant below was switched on at random in 24 runs of `valley` with 1,000 d
 | A relay sends all copies of the signatures before it checks them | -0.1 ± 0.3 s | no |
 | Critical frames at 0.7 of the usual interval | -0.6 ± 0.4 and +0.6 ± 0.4 s | no |
 | New critical data ignores a link's pause after a collision | +0.4 ± 0.3 s | no |
+| The site spaces the parts on one link 280 ms apart | -0.3 ± 0.3 s | no: at 4,000 devices and 350 ms, a region's last device was 0.5 s later on eight paired seeds |
 | Ballots at the critical priority | +0.4 ± 0.4 s | no |
 
 On its first four seeds, the first variant looked 1.3 s faster, and I nearly kept it. Those seeds' reference runs were merely slow.
 What remains is the length of the chain. The council's eleventh member is up to 7 hops from the proposer, and the two votes cross that distance four times, in 3 s. The median device then waits for the decision, and not for its part.
+
+At 4,000 devices, a first cycle still has 4 to 14 transmissions on the way down that take over 2 s for one hop. Most are on a site's trunks, where a train of parts meets a shard's own tree or the decision. Entering each shard at one device would remove those, and was not measured at that size.
 
 **A healthy region was carried after a round with a phase.** The regions' cutoff left room for twice the previous round's phases, so in `steady` it fell to 10 s. The quorum arrived at 8.3 s, the region was carried at 12.4 s, and its summary came at 12.9 s.
 Its devices settled after 86 s, and one relay sent 1.6 MB. With shards, the cutoff no longer depends on the phases. A region that really is silent then delays such a round by up to 4 s more.

@@ -59,6 +59,7 @@ First cycles of `valley` with 4,000 devices, in seconds until the slowest device
 | **both, and a summary takes the latest** | 11, 13 | mean 27.4 | either |
 
 On Wi-SUN the slowest batch arrives after the refined guess anyway, and the differences are within the noise. Seed 3 needed a second round for two late records in both new variants.
+Once the batches had become faster, the early forecast gained there too: on seeds 21 to 26, the proposal came at 12.7 instead of 14.8 s. At 50 kbit/s, seeds 1 and 3 settled in 29.1 instead of 31.1 s.
 An early box lists about 22% of 4,000 devices, and the share grows with the inverse square root of their number. So a mesh below 3,000 devices sends no early forecast, and the limit at which a region halves its box rose from 1,000 devices in all to 1,400. A halved box covers only 1.75 standard deviations.
 
 **One miss repeated itself in every later cycle.** At 10,000 devices and in `field`, warm cycles took a phase, and I first blamed a guess from the previous round that was too narrow. But the late regions' requests for a summary were 20 bytes shorter than the others: they had no guess at all.
