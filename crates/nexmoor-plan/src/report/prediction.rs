@@ -31,7 +31,7 @@ const DIRECT_SOLVE_SHARE: f64 = 0.6;
 pub(super) fn get_medium_factors(radio: &Radio) -> (f64, f64, f64) {
     match radio.medium {
         Medium::Ideal => (1.2, 2.5, 1.0),
-        Medium::Hopping if radio.mac_retry_count > 0 => (2.35, 4.1, 0.33),
+        Medium::Hopping if radio.mac_retry_count > 0 => (2.1, 4.1, 0.33),
         Medium::Hopping => (2.8, 2.3, 0.33),
         Medium::Shared => (3.0, 2.7, 0.33),
     }
