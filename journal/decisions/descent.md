@@ -115,3 +115,17 @@ The rounds of seed 2 no longer take a phase, but they are still late on the way 
 `steady` keeps its one phase. Its three columns would make each summary 1.3 to 2.2 kB, and the root already needs 3 to 9 s for eight of 850 bytes.
 The request for the release had carried the phase result a second time, 950 bytes just behind the parts. It no longer does.
 Seed 1 takes 43, 28 and 31 s instead of 117, 36 and 39 s. Seed 2 takes 45 and 34 s, so first cycles miss the target of 36 s.
+
+## Open
+
+Five seeds of `valley` with 4,000 devices that no change was tuned on (31 to 35, commit c148c8a8) take 33, 26, 27, 28 and 33 s in the first cycle, and 42, 21, 21, 22 and 27 s in the second. The busiest device sends 233 to 290 kB in the first.
+
+| cause | evidence |
+| --- | --- |
+| Corrupt devices split a shard, so some of its devices are 45 to 53 hops from their collecting leader. Their records and their outcome both take that detour. | Both cycles of seeds 31 and 35. The signatures take 3 to 7 s, and the 42 s are a second round for two devices. The site could address such devices itself. |
+| A signer of the root or a voter is late, and its replacement first needs the summaries or the proposal. | 4 s in the first cycles of seeds 31 and 33 |
+| The decision meets the parts of nearer regions. | 6 to 8 s for 25 to 46 hops on seeds 21, 25 and 32 |
+| Spare and new members fetch tables. | 16 to 41 kB of messages at the busiest device of four first cycles |
+
+At 10,000 devices (seed 1), no cycle takes a phase any longer, but the cycles take 68 and 52 s, against 84 and 48 s before. With the values between the regions, the proposal has 1.7 kB, and reaches the last site 24 to 30 s after it has left.
+Meanwhile about 20 repeated summaries arrive, and the proposer sends 15 kB of whole decisions, which lengthens that jam. A site needs only its own region's part of those values, and a summary's timeout should allow for the proposal's way back. Neither is built.

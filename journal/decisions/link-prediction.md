@@ -104,4 +104,5 @@ It now follows the longest way from a device through its collecting site and two
 | `shared` | 3.0 | 2.7 |
 
 These were fitted to 36 meshes of `calm`: 20 to 4,000 devices on each medium, seeds 1 and 2. Predicted / simulated is 0.79 to 1.36 on those, and 35 are within a quarter. No other seed or bit rate was checked.
+The round has since become faster on Wi-SUN, and the factor with MAC retries is now 2.1. For `valley`, it predicts about 24 s at 4,000 devices and 16 s at 1,000. Their median cycles take 22 and 15 s, and their first ones 28 and 18 s. The other factors were not fitted again.
 The direct solver's own estimate still assumes phases, so only 0.6 of it serves as a lower limit.
