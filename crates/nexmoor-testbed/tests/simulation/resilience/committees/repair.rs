@@ -335,8 +335,7 @@ fn restarted_members_return_although_a_neighbor_probes_the_root() {
 }
 
 #[test]
-#[should_panic(expected = "a restarted member has not returned")]
-fn known_issue_feigned_congestion_keeps_restarted_members_from_their_seats() {
+fn restarted_members_return_although_a_neighbor_of_the_root_feigns_congestion() {
     assert_members_return(Envelope::MAX_QUEUEING_DELAY_S);
 }
 
