@@ -134,10 +134,12 @@ fn only_signatures_follow_a_predicted_outcome() {
     assert!(kinds.lock().unwrap().is_superset(&[(true, false), (false, true)].into()), "{kinds:?}");
 }
 
-/// A device that announced its second outcome at once made its neighbors fetch theirs, which were on their way.
+/// A device that announced its second outcome at once made its neighbors fetch theirs, which were on their way. The links
+/// lose no frame, since a device is right to fetch an outcome that losses have delayed.
 #[test]
-fn hardly_any_device_fetches_the_outcome_of_an_iteration_from_a_neighbor() {
-    let scenario = create_scenario(200, "shard");
+fn no_device_fetches_the_outcome_of_an_iteration_from_a_neighbor() {
+    let mut scenario = create_scenario(200, "shard");
+    scenario.deployment.links.iter_mut().for_each(|link| link.loss = 0.0);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_until(WINDOW_S);
     let request_count = Arc::new(AtomicUsize::new(0));
@@ -146,8 +148,7 @@ fn hardly_any_device_fetches_the_outcome_of_an_iteration_from_a_neighbor() {
         shared.fetch_add(usize::from(*message == Message::OutcomeRequest), Ordering::Relaxed);
     });
     assert_eq!(assert_settled(&scenario, &mut simulation, None), "block_jacobi");
-    let request_count = request_count.load(Ordering::Relaxed);
-    assert!(request_count < 10, "{request_count} requests from 200 devices");
+    assert_eq!(request_count.load(Ordering::Relaxed), 0);
 }
 
 #[test]
