@@ -19,6 +19,7 @@ mod metastability;
 mod missing_devices;
 mod outcomes;
 mod overload;
+mod previews;
 mod recovery;
 mod relocation;
 mod restarts;

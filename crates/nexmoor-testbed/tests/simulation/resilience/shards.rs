@@ -37,7 +37,7 @@ pub(super) fn select_shard(simulation: &Simulation) -> (ZoneId, Vec<NodeId>) {
 }
 
 /// Runs until `nodes` have the binding answers of the second cycle, and returns their total.
-fn run_binding_round(simulation: &mut Simulation, nodes: &[NodeId]) -> Option<f64> {
+pub(super) fn run_binding_round(simulation: &mut Simulation, nodes: &[NodeId]) -> Option<f64> {
     simulation.run_until(PERIOD_S + WINDOW_S);
     assert!(
         simulation.wait_until(SETTLE_S, |mesh| nodes.iter().all(|node| has_binding_answers(mesh, *node)))
