@@ -153,11 +153,11 @@ Seeds 1, 4 and 5 of 1,000 devices were only 47 to 61% on time. With a fifth of t
 - A collecting site was cut off from its shard, so 50 devices sent their records over 25 to 50 hops. Collecting sites do not move.
 - Seed 5 did not move at all. By reading, that is because a congested mesh never surveys its links.
 
-On later code, seed 1 was 82% on time in its first nine cycles, against 44% before.
+On later code, seed 1 was 82% on time in its first nine cycles, against about half before.
 
 ## Open
 
-- The first cycle of `field` with 4,000 devices is still late on most seeds, and it is an eighth of that benchmark. The untraced seeds 6 and 7 took 56 and 76 s, and seed 4 took 41 s, so the gain on seeds 2, 3 and 5 did not carry over. Their next two cycles were on time for at least 99% of the devices.
+- The first cycle of `field` with 4,000 devices is still late on most seeds, and it is an eighth of that benchmark. The untraced seeds 6 and 7 took 56 and 76 s, and seed 4 took 41 s, so the gain on seeds 2, 3 and 5 did not carry over. Over seven cycles, seeds 6 and 7 were 86 and 76% on time, and their busiest devices sent up to 596 and 1,092 kB, in cycles with three to five further rounds. Seed 7 also lost a third of its devices in two later cycles, which were not traced.
   In seeds 4 and 7, routes of 40 to 55 hops have to be found during the window, and the guess reaches distant sites after 21 to 27 s. In seed 6, a stand-in leads a region, and its summarizing leader spends 10 s on fetching the table.
 - `nexmoor search --metastable --max-nodes 150 --seeds 2040..2080` fails 3 seeds instead of 2, all on `shared` without MAC retries, whose hop time did not change. The new one, 2054, needs 2.5 times its usual bytes after an overload. It was not traced.
 - The planner predicts 19.7 and 26 s for `valley` with 1,000 and 4,000 devices on Wi-SUN, which now take about 16 and 21 s. One seed of each is too little for a new fit.
