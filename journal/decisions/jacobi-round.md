@@ -104,7 +104,7 @@ A failed check used to be retried four times. It now leads to `direct` unless an
 
 ## Result
 
-[The solvers' page](../../docs/reference/solvers.md#measurements) has the current times. At 4,000 devices with an ideal medium, both seeds meet the 30 s, one by 0.2 s. On Wi-SUN, five of six cycles meet the 60 s.
+[The solvers' page](../../docs/reference/solvers.md#measurements) has the current times. When the shards were new, at 4,000 devices with an ideal medium, both seeds meet the 30 s, one by 0.2 s. On Wi-SUN, five of six cycles meet the 60 s.
 The transient aquifer meets its 40 s only in a warm cycle, and only without the stored state, whose error bound is 1,000 times tighter. `auto` therefore stays with `direct` at 4,000 devices on Wi-SUN, and takes Jacobi with an ideal medium (21 s in the first cycle) and at 250 devices on Wi-SUN (21 / 18 s).
 It takes the shards as units wherever there are several: at 600 devices, a unit for each device was on time too, but the busiest device sent 640 kB.
 That run also failed checks without a fault. The devices' stopping rule assumed that coupled rows share their errors, which a dominant diagonal refutes, so it now has a lower limit.
@@ -147,8 +147,12 @@ And commits that reached the first site after the result were dropped, which sen
 **The overlap.** With an ideal medium, a tie in bytes selected 8 exchanges at overlap 3, and two hosts 38 hops apart took 30.1 s on seed 2. At overlap 9 it took 27.7 s. The planner there minimizes bytes times seconds.
 On Wi-SUN that rule selects overlap 10, which gained the heads nothing in six cycles of 1,000 devices and cost the allocation 4 s, so bytes still decide there.
 
+With all of that, the first cycles of seeds 1 to 6 took 35.5, 37.8, 41.3, 38.5, 40.2 and 35.6 s, and the second cycles of the last two 32.1 and 29.6 s. Seeds 5 and 6 were new. So two first cycles of six still miss the 40 s.
+With an ideal medium, seeds 1 to 3 took 21.0, 26.5 and 23.6 s.
+
 ## What is left
 
+- Seed 3 lacked nine readings in its binding round. Four further rounds followed, and the last heads settled after 207 s. Those heads wait for the saved state and then iterate again. Why the first of those rounds were slow is not traced.
 - The check still crosses the center twice, which takes 11 to 14 s at 4,000 devices with the way down. The goal of 25 s needs a design without that, and `auto` stays with `direct` there.
 - A value that a relay drops comes again only after half a phase timeout. In the first cycle of seed 1, before the corrupt relays were known, the last commit came 16 s after the median one, and the cycle took 62 s. Values have no acknowledgment, so a shorter timeout would repeat all of them.
 - Half of a value's 125 bytes are its signature.
