@@ -1,3 +1,5 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import networkx
 import numpy
 import pytest
@@ -12,6 +14,14 @@ FAST_SETTINGS = {
     "min_round_interval": "50ms",
     "rounds_per_device": 1000,
 }
+
+
+def wait_for_first_binding_answer(mesh, node, stage, quota_m3):
+    """Sets the first quota. The wait starts before that, since the command can return several cycles after its effect."""
+    with ThreadPoolExecutor(1) as executor:
+        answer = executor.submit(mesh.agents[node].wait_for_binding_answer, stage, timeout_s=120)
+        mesh.set_parameter("quota_m3", quota_m3)
+        return answer.result()
 
 
 class Irrigation:

@@ -7,7 +7,7 @@ from pathlib import Path
 import flopy
 import numpy
 import pytest
-from conftest import FAST_SETTINGS
+from conftest import FAST_SETTINGS, wait_for_first_binding_answer
 from modflow_valley import DEVICE_CELLS, GRAPH, REFERENCE_M3, ROW_COUNT, Valley
 
 import nexmoor
@@ -418,14 +418,13 @@ def test_agents_step_an_imported_aquifer_as_modflow_does(tmp_path):
     deployment = replace(aquifer, period_s=2.0).to_deployment(
         GRAPH, settings=FAST_SETTINGS | {"period": "2s"}
     )
-    answers = []
     with nexmoor.LocalMesh(deployment) as mesh:
         for device, agent in mesh.agents.items():
             limits = dict.fromkeys(["min_m3", "max_m3"], ALLOCATIONS_M3[device])
             agent.submit_input(INPUTS[device] | limits, timeout_s=60)
-        mesh.set_parameter("quota_m3", 100)
-        while not answers or answers[-1].binding_cycle < answers[0].binding_cycle + step_count - 1:
-            min_cycle = answers[-1].binding_cycle + 1 if answers else 0
+        answers = [wait_for_first_binding_answer(mesh, 6, "groundwater", quota_m3=100)]
+        while answers[-1].binding_cycle < answers[0].binding_cycle + step_count - 1:
+            min_cycle = answers[-1].binding_cycle + 1
             answers.append(mesh.agents[6].wait_for_binding_answer("groundwater", min_cycle=min_cycle))
     row = aquifer.cells.index((0, *DEVICE_CELLS[6]))
     expected = list_modflow_steps_m(valley, tmp_path / "reference", aquifer, ALLOCATIONS_M3)[:, row]

@@ -15,7 +15,7 @@ import networkx
 import numpy
 import pytest
 import scipy
-from conftest import FAST_SETTINGS
+from conftest import FAST_SETTINGS, wait_for_first_binding_answer
 
 import nexmoor
 from nexmoor.binary import build_command, run_command
@@ -153,8 +153,7 @@ def test_crashes_skipped_cycles_and_suspensions_change_no_head_and_no_balance(tm
         values = {"moisture": 0.3, "priority": 1, "min_m3": MINIMUM_M3, "max_m3": 2 * DEMAND_M3 - MINIMUM_M3}
         for agent in mesh.agents.values():
             agent.submit_input(values, timeout_s=60)
-        mesh.set_parameter("quota_m3", 1000)
-        first_cycle = mesh.agents[0].wait_for_binding_answer("allocation").binding_cycle
+        first_cycle = wait_for_first_binding_answer(mesh, 0, "allocation", quota_m3=1000).binding_cycle
         answers = run_faults(mesh, int(os.environ.get("NEXMOOR_TRIAL_CYCLES", "9")), generator)
         last_cycle = max(cycle for cycle, _, _ in answers)
         cycles = record_ledger(mesh, tmp_path / "ledger.sqlite", first_cycle, last_cycle)
