@@ -2,6 +2,7 @@
 
 Each entry records one bug: how it showed, its cause, the fix with its test and cost, and what failed. The testers were models.
 A name is that of the script that first showed the bug, or an id such as `K-A1`. An entry is marked **open** if it names a test that is still expected to fail, or if the [known issues](../../docs/known-issues.md) link to it.
+An entry names its tests as they were at the time. A `known_issue_` test is renamed or removed when its bug is fixed.
 
 ## clients
 
@@ -137,7 +138,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [replanned_mesh_withholds_acknowledgment](fleet/replanned_mesh_withholds_acknowledgment.md): A mesh from a second plan gave no local acknowledgment
 - [replicas_change_drops_input](fleet/replicas_change_drops_input.md): A change from `input_replicas = 0` dropped an acknowledged input
 - [restart_after_switch_loses_binding](fleet/restart_after_switch_loses_binding.md): A restart after a switch lost the binding answer (open for a device that never had it) (**open**)
-- [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state
+- [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state (**open** for a manifest that is submitted during an outage)
 - [restored_plan_keeps_operator_key](fleet/restored_plan_keeps_operator_key.md): A second rotation from a backup left the stolen operator key valid
 - [restored_plan_revives_key](fleet/restored_plan_revives_key.md): A plan from a backup made a revoked key valid again
 - [resume_keeps_suspension](fleet/resume_keeps_suspension.md): With an `absence_timeout`, `resume` left a silent device suspended
@@ -190,7 +191,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [K-A10](ledger/K-A10.md): A plain copy of the ledger can be damaged or old
 - [K-A8](ledger/K-A8.md): A cycle that no holder kept never reached the ledger
 - [K-B14](ledger/K-B14.md): A device that failed after it reported was billed
-- [K-F7](ledger/K-F7.md): Open: recording a cycle can take over a minute
+- [K-F7](ledger/K-F7.md): Open: recording a cycle can take over a minute (**open**)
 - [absent_device_unbilled](ledger/absent_device_unbilled.md): An absent device's water was not billed
 - [concluding_iteration_not_recorded](ledger/concluding_iteration_not_recorded.md): A power failure at the end of an iteration lost the cycle
 - [dead_device_billed](ledger/dead_device_billed.md): A device that failed in the input window was billed
@@ -328,7 +329,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [K-D12](rounds/K-D12.md): A late switch to a longer period leaves cycles unbound (**open**)
 - [K-D14](rounds/K-D14.md): Open: planning is slow on a large random graph (**open**)
 - [K-D16](rounds/K-D16.md): A killed launcher's test timed out in CI
-- [K-D2](rounds/K-D2.md): Open: 40,000 devices do not finish a cycle (**open**)
+- [K-D2](rounds/K-D2.md): Open: a cycle of 40,000 devices takes minutes (**open**)
 - [K-D3](rounds/K-D3.md): Not reproduced: one first cycle of 1,000 real processes failed
 - [K-D8](rounds/K-D8.md): A corrupt proposer keeps the latest answers partial (**open**)
 - [K-D9](rounds/K-D9.md): Two locks of one round could block a succession
@@ -381,7 +382,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
 - [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
 - [forged_forecast_blocks_agent](rounds/forged_forecast_blocks_agent.md): A forged forecast blocked the agent that merged it
-- [forged_ballot_diverts_votes](rounds/forged_ballot_diverts_votes.md): A forged ballot could divert votes
+- [forged_ballot_diverts_votes](rounds/forged_ballot_diverts_votes.md): A forged ballot could divert votes (**open** for long requests)
 - [fresh_call_blocks_boot](rounds/fresh_call_blocks_boot.md): A `fresh=true` call during the binding iteration delayed a restarted device
 - [full_disks_break_quorum](rounds/full_disks_break_quorum.md): Full disks on a third of the devices stopped the binding rounds
 - [full_disks_in_site](rounds/full_disks_in_site.md): Three full disks in a collecting site stopped the mesh (**open**)
@@ -441,7 +442,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [K-E12](solvers/K-E12.md): A crash during a binding Jacobi iteration holds newer inputs back
 - [K-E18](solvers/K-E18.md): Open: neighbor iterations miss the deadline (**open**)
 - [K-E4](solvers/K-E4.md): Jacobi misses the 30 s deadline
-- [K-G6](solvers/K-G6.md): Per-device Jacobi was exempt from the checks of three firmware modes
+- [K-G6](solvers/K-G6.md): Per-device Jacobi was exempt from the checks of three firmware modes (**open**)
 - [auto_jacobi_short_period](solvers/auto_jacobi_short_period.md): `auto` selected Jacobi although the period was shorter than the iteration
 - [binding_heads_not_refetched](solvers/binding_heads_not_refetched.md): The binding heads are not fetched from a site that boots late
 - [binding_iteration_lost](solvers/binding_iteration_lost.md): The binding heads of an iteration were lost in a power failure
@@ -457,7 +458,7 @@ A name is that of the script that first showed the bug, or an id such as `K-A1`.
 - [iterate_tag_returns_to_binding_round](solvers/iterate_tag_returns_to_binding_round.md): The tag of an iteration could return to an earlier round
 - [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
 - [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)
-- [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled
+- [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled (**open** within rounding of 0)
 - [iterations_on_slow_radio](solvers/iterations_on_slow_radio.md): Restarts during an iteration at 50 kbit/s delay the heads by minutes
 - [jacobi_blocks_downstream](solvers/jacobi_blocks_downstream.md): A stage that reads a Jacobi solve never settled
 - [jacobi_restart_loses_binding](solvers/jacobi_restart_loses_binding.md): Restarted signers lost the binding round of a Jacobi solve

@@ -34,7 +34,7 @@ It also made ordinary mistakes on purpose, such as a wrong name, port or directo
 
 ## Still open
 
-- Agents that had run for 15 s before `nexmoor start` logged `log_stalled` for 4 s after it. The submitter's wait seems to count the time before the start.
+- Agents that had run for 15 s before `nexmoor start` logged `log_stalled` for 4 s after it. The submitter's wait counted the time before the start. It now begins only once the device knows the log id. That change has no test, and the trial was not repeated.
 - For the cycle of a manifest switch, `explain` printed a duration of 0.6 s beside a critical path of 4.5 s that ended without a result. The path was probably that of the first round under the new manifest.
 
 ## Readability

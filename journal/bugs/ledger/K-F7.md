@@ -12,4 +12,4 @@ Recorded in [ledger](../../decisions/ledger.md): 41 to 54 s at 4,000 devices on 
 
 **Wait or airtime?** The time follows the medium, which fits the pacing of the fetches to a share of the airtime. No message was traced, and the silent replica was not measured again.
 
-**Test.** `known_issue_recording_takes_over_a_minute_where_frames_collide`. No fix was attempted.
+**Test.** `recording_takes_under_a_minute_where_frames_collide` passes since commit 460718b9, with which the recorder stopped fetching receipts. No test covers 1,000 devices.

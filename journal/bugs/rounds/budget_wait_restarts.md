@@ -13,4 +13,4 @@ A model found it in the [traces of real agents](late_recoveries.md#traces-of-rea
 **Failed attempts.** Counting from the end of the decision's spread gained nothing on real agents, since the next summary arrives about then. A gap of six times the previous round's measured airtime was always at its upper limit.
 
 **Still open.** Where three predicted rounds exceed the `deadline`, the wait doubles up to two minutes: 60 s in all on 220 agents, without any fault in that episode. A shorter wait could use up the relays' duty cycle, [as it once did](../../decisions/overload.md#the-airtime-budget-of-the-log).
-`known_issue_a_spent_budget_delays_the_last_round_of_a_long_mesh` is expected to fail, and takes 41.5 s.
+A simulation of that case took 41.5 s. It has met the deadline since commit 61246d0c, and the 220 agents were not run again.
