@@ -47,7 +47,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [clock_step_lost_at_switch](clocks/clock_step_lost_at_switch.md): A manifest switch after a clock step dropped acknowledged inputs
 - [clock_step_redates_input](clocks/clock_step_redates_input.md): A step of an area's clocks expired its acknowledged inputs
 - [clock_step_suspends_early](clocks/clock_step_suspends_early.md): A clock step turned an `absence_timeout` of an hour into 41 s
-- [corrected_backward_step_expires_inputs](clocks/corrected_backward_step_expires_inputs.md): Partly open: the correction of a backward step expired recent inputs
+- [corrected_backward_step_expires_inputs](clocks/corrected_backward_step_expires_inputs.md): The correction of a backward step expired recent inputs
 - [date_check_omits_window_reading](clocks/date_check_omits_window_reading.md): A date check kept a reading out of the binding round
 - [epoch_planner_clock](clocks/epoch_planner_clock.md): An epoch used up the cycles until its planner's time
 - [false_backward_step](clocks/false_backward_step.md): The root endorsed backward steps of a false length
@@ -81,7 +81,6 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-A13](fleet/K-A13.md): An epoch can start with an older order
 - [K-A6](fleet/K-A6.md): A parameter that was set during a rotation was dropped
 - [K-A7](fleet/K-A7.md): `suspend` undid another change, and `rotate-key` retained an older value
-- [K-B8](fleet/K-B8.md): 
 - [K-F5](fleet/K-F5.md): Open: a device that restarts into a new manifest lacks that cycle's binding answer
 - [added_device_acknowledges_early](fleet/added_device_acknowledges_early.md): A binding round omitted an input that an added device had acknowledged
 - [address_change_strands_device](fleet/address_change_strands_device.md): A device that was off missed its neighbor's new address (open if the neighbor is replaced too) (**open**)
@@ -112,7 +111,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [epoch_superseded](fleet/epoch_superseded.md): A change before the switch voided an epoch
 - [former_address_expires](fleet/former_address_expires.md): A later switch forgot a neighbor's former address
 - [former_manifest_overwritten](fleet/former_manifest_overwritten.md): A switch overwrites the stored former manifest
-- [high_version_escapes_revocation](fleet/high_version_escapes_revocation.md): A version far above the floor escaped a revocation (open for a replay)
+- [high_version_escapes_revocation](fleet/high_version_escapes_revocation.md): A version far above the floor escaped a revocation
 - [input_mapping_submits_keys](fleet/input_mapping_submits_keys.md): An array input that was a dictionary submitted its keys
 - [late_first_start](fleet/late_first_start.md): A mesh that was installed in two steps never settled again
 - [late_first_start_cannot_vote](fleet/late_first_start_cannot_vote.md): A device that first started after round 1 could not vote
@@ -319,9 +318,9 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-B5](rounds/K-B5.md): A corrupt site leader could misstate when the inputs were fixed
 - [K-B6](rounds/K-B6.md): A wiped council member could be made to count as intact
 - [K-B7](rounds/K-B7.md): A recovery trusts a table that only one disk holds
-- [K-B8](rounds/K-B8.md): A retired quorum that keeps running allocates the quota too (open where it is cut off)
+- [K-B8](rounds/K-B8.md): A retired quorum that keeps running allocates the quota too
 - [K-C10](rounds/K-C10.md): An upload with a replayed header held 32 MiB
-- [K-C5](rounds/K-C5.md): Open: any device can fetch a region's inputs
+- [K-C5](rounds/K-C5.md): Open: any device can fetch a region's inputs (**open**)
 - [K-C6](rounds/K-C6.md): A corrupt site member's polls made devices sign without a budget
 - [K-D1](rounds/K-D1.md): Not reproduced: no round for 105 s after five leading council members lost their disks
 - [K-D10](rounds/K-D10.md): A withheld table blocked an upgrade, and still blocks a recovery
@@ -493,7 +492,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 
 ## upgrades
 
-- [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): Open: an earlier build of 0.4.0 takes a newer state for damage
+- [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): An earlier build of 0.4.0 takes a newer state for damage
 - [gradual_upgrade](upgrades/gradual_upgrade.md): An upgrade that visited the council a few devices at a time never resumed
 - [interrupted_extraction_fills_disk](upgrades/interrupted_extraction_fills_disk.md): Each interrupted extraction left a copy of the executable
 - [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned

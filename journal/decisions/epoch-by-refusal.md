@@ -4,7 +4,7 @@
 
 Two histories let two logs bind the same cycle, so that twice the quota was allocated.
 
-- A plain plan retired three of four devices. Those three were cut off and kept running. The fourth recovered without them, and both sides bound every later cycle ([K-B8](../bugs/fleet/K-B8.md)).
+- A plain plan retired three of four devices. Those three were cut off and kept running. The fourth recovered without them, and both sides bound every later cycle ([K-B8](../bugs/rounds/K-B8.md)).
 - `rotate-key operator` ran on a backup from before an epoch. A device with an empty disk spread the result, and no device may refuse a new operator key, so the mesh lost its epoch. The epoch's lost devices were then no longer stopped by the header ([bug](../bugs/fleet/backup_rotation_forgets_epoch.md)). A model tester had measured 14.2 m³ of a quota of 4 after a rotation of that kind.
 
 In the first, the remaining device cannot tell retired devices that are off from ones that run behind a partition. In the second, a device cannot tell the owner's outdated copy from the owner's answer to a thief. No further check at a device can close either.

@@ -1,4 +1,4 @@
-# Partly open: the correction of a backward step expired recent inputs
+# The correction of a backward step expired recent inputs
 
 Found by a model tester on running agents, as a regression of [deciding backward steps](undone_clock_step_extends_input.md#backward-steps). All clocks were two hours behind for 30 s while the first proposer was paused.
 With `max_input_age = "1h"`, later rounds then counted 6 of 9 inputs that were a minute old. A correction during the step's own round did the same without a pause.

@@ -1,4 +1,4 @@
-# An epoch can start with an older order (open)
+# An epoch can start with an older order
 
 The manual or the journal already admitted it. If the devices that remain after the loss of a council's quorum were all off or cut off when a parameter or a list was acknowledged, the epoch starts with the one before it. A model tester reproduced it.
 

@@ -1,4 +1,4 @@
-# A version far above the floor escaped a revocation (open for a replay)
+# A version far above the floor escaped a revocation
 
 Found by a model while it fixed [the return of a superseded quota](superseded_quota_returns.md). A program used Unix microseconds as versions, and a plan removed the parameter or refused its value. A device that had been off brought back an earlier value.
 

@@ -1,4 +1,4 @@
-# A retired quorum that keeps running allocates the quota too (open where it is cut off)
+# A retired quorum that keeps running allocates the quota too
 
 **Found by.** The project itself: [Fleet changes](../../decisions/fleet-changes.md) or the manual listed it as a limit.
 
@@ -13,3 +13,5 @@
 **Test.** `a_council_stops_voting_once_it_holds_a_manifest_that_retires_its_quorum`, and `known_issue_a_retired_quorum_that_is_cut_off_and_runs_binds_the_same_cycles`.
 
 **Cost.** Such a change has no rounds between the transfer and the switch.
+
+**Closed.** Such a change [must be an epoch](../../decisions/epoch-by-refusal.md) (`a_retired_quorum_that_is_cut_off_and_runs_shares_no_cycle_with_the_remaining_devices`).

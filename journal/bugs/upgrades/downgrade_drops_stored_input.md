@@ -1,4 +1,4 @@
-# Open: an earlier build of 0.4.0 takes a newer state for damage
+# An earlier build of 0.4.0 takes a newer state for damage
 
 Found by a model tester on running agents. With `max_input_age`, a device that was rolled back to 821a470 reported a failed checksum, and lost an input that had a 202.
 

@@ -1,4 +1,4 @@
-# Two builds of 0.4.0 connect and exclude each other (open)
+# Two builds of 0.4.0 connect and exclude each other
 
 Found by a model tester on running agents. In a gradual upgrade from b809432, honest devices were `excluded`, and rounds settled on 6 of 9 acknowledged inputs.
 
