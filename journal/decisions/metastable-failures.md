@@ -121,6 +121,10 @@ Which seeds fail changes with any change of timing. Meshes of over 150 devices w
 
 Masts have that tail without any fault. `hidden_terminals_stop_no_round` required 30 s of three cycles, and passed on about half of the random streams before and after these rules. It now requires that 48 cycles bind and that their median meets the 30 s, and an expected failure covers the tail.
 
+Exempting the devices at a mast from the overload rule seemed right, since their window keeps the radio's queue empty. It was reverted: the masts' first cycle took 29.1 s instead of 26.7 s (24 seeds; 31.7 s before all of these rules), and that of the surveyed mesh 237 s instead of 118 s.
+
+On two untraced seeds of `overload` on Wi-SUN (5 and 8502), 99.9% were on time in the cycle after the fault, at 30 and 26 s. On `ideal`, seed 8502 took 6.5 s.
+
 **The canal** (1,000 devices on `hopping`, seed 8501) binds the cycle after its partition in 51 s, against 28 s for its first. The delivery reports of the missed cycle cross up to 60 hops, which uses up the relays' budget for background data, and 1 MB of them still travel in the next window.
 Dropping a long queue of them at the window's start gained 4 s, since the backlog is spread thinly over many relays. Not tried: relays that drop every report during the window, and reports that are aggregated per shard.
 
