@@ -90,6 +90,19 @@ impl TableSync {
         Some(Item::TableDelta(digest, runtime.find_table(self.region, digest)?.encode_delta(base)))
     }
 
+    /// Returns whether this member is fetching the table of `dependency` itself, and so answers `requester`, a later member of its
+    /// site, once that has arrived. After a refusal, that member would ask again only a timeout later.
+    pub fn is_fetching_for(&self, runtime: &Runtime, requester: NodeId, dependency: Dependency) -> bool {
+        let (Dependency::Table(id) | Dependency::TableDelta(id, _)) = dependency else { return false };
+        let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
+        let site = configuration.get_sites(&runtime.environment.mesh, self.region).find_site(node);
+        let mut later = site.into_iter().flat_map(|site| &site.members).skip_while(|member| **member != node);
+        let has_call = |is_in_site| runtime.rpc.find_call(Topic::SpareFetch(id, is_in_site)).is_some();
+        later.any(|member| *member == requester)
+            && runtime.find_table(self.region, id).is_none()
+            && (has_call(false) || has_call(true))
+    }
+
     /// Returns whether this member has yet to hold a table, in a site that this cycle's move may have added. Only the leader
     /// of such a site fetches the whole table from afar, and passes it on.
     fn is_moving(&self, runtime: &Runtime) -> bool {
@@ -174,7 +187,8 @@ impl TableSync {
         // The last fetch starts within a third of the time that is left until the next window.
         let remaining = position.period.saturating_sub(position.elapsed) + (*now - start);
         let turn = timing.get_local_timeout().min(remaining / (3 * count as u32));
-        let delay = turn * index as u32 + timing.get_local_timeout() * is_later.into();
+        let rank = site.and_then(|site| runtime.find_rank(&site.members)).unwrap_or(0);
+        let delay = turn * index as u32 + timing.get_timeout(0) / 2 * rank;
         let is_moving = self.is_moving(runtime);
         let time = start + if is_moving { timing.get_round_timeout() } else { delay };
         if (is_spare || (is_moving && is_later))
