@@ -47,6 +47,9 @@ It is usually the leader of a third site, which sent the table to its four other
 Spare members now fetch that first table until shortly before the window, and each asks an adjacent earlier member of its site where there is one.
 On seeds 1, 12, 23 and 28, the busiest device then sent 198, 275, 159 and 205 kB, against 231, 299, 235 and 247 kB. The two rules were measured together, and other parts of the round changed in between.
 
+A member that is still fetching the table answers a later member's fetch once it has the table.
+With that rule, seeds 31 to 35 sent 204, 212, 205, 225 and 216 kB, against 290, 248, 234, 244 and 233 kB before all three rules. Other changes lie in between here too.
+
 ## Wrong guesses
 
 - **That the tables' frames collide with their own acknowledgments.** At the lowest priority, which keeps one frame in flight, the busiest device sent 231, 299, 207, 235 and 247 kB, against 235, 297, 209, 221 and 302 kB.
@@ -56,8 +59,10 @@ On seeds 1, 12, 23 and 28, the busiest device then sent 198, 275, 159 and 205 kB
 ## What is left
 
 With all of the above, seeds 1, 10, 12, 23 and 28 took 24.7, 26.6, 26.4, 23.1 and 29.1 s in one round each. Their slowest region's table reached its second site at 7.9 to 9.7 s. These are traced seeds, not new ones.
+Seeds 31 to 35, on which these rules were not developed, took 36.0, 26.4, 25.0, 31.1 and 28.9 s, also in one round each. So two of five miss 30 s, and all five miss 200 kB.
 
 - Three of those five still exceed 200 kB, on devices near the root. Members that have missed the first table fetch a whole one, and the link survey and the new configuration add about 10 kB of messages.
+- The link survey passes through nearly every busiest device, with 2 to 8.5 kB of messages. Not tried: a higher threshold in `is_survey_due` for the first cycle, which is slow wherever the committees lie.
 - In seed 3, a corrupt collecting leader leaves one link for its shard's records and for the batches of other shards. Most builds took 24 to 27 s, but two needed a second round, and took 41 and 64 s.
 - A corrupt device on the only short link within a region puts some shards 30 to 60 hops from their storing site. Seed 10 of 1,000 devices takes about 60 s before and after these changes, in warm cycles too.
 - A successor is a poor leader. The other members are neighbors of the corrupt one, so they are two or three hops from each other, and most records enter over one link.
