@@ -97,6 +97,11 @@ At 4,000 devices, a first cycle still has 4 to 14 transmissions on the way down 
 **A healthy region was carried after a round with a phase.** The regions' cutoff left room for twice the previous round's phases, so in `steady` it fell to 10 s. The quorum arrived at 8.3 s, the region was carried at 12.4 s, and its summary came at 12.9 s.
 Its devices settled after 86 s, and one relay sent 1.6 MB. With shards, the cutoff no longer depends on the phases. A region that really is silent then delays such a round by up to 4 s more.
 
+**A replaced signer of the root lacked every summary.** The sites multicast their summaries to the planned signers, since they do not know that one has just turned corrupt. The proposer knew, but forwarded no summary that had arrived in such a multicast.
+The replacement got them only after the hedge delay and a fetch. A leader now forwards shared operands to each signer that is not a planned one. On seed 31, the endorsement leaves 0.8 s after the proposal instead of 4.3 s.
+
+**A second copy of the decision,** on a route to the distant sites that avoids the first one's relays, changed nothing on six seeds: the last device settled 14.0 s after the proposal either way.
+
 ## Misses and caps
 
 A retry costs about 12 s. Under a cap on each of 60 farms, the first cycle extrapolated each group's total from one tangent. Its retry then listed up to a third of the devices, and often missed again.
@@ -123,7 +128,7 @@ Five seeds of `valley` with 4,000 devices that no change was tuned on (31 to 35,
 | cause | evidence |
 | --- | --- |
 | Corrupt devices split a shard, so some of its devices are 45 to 53 hops from their collecting leader. Their records and their outcome both take that detour. | Both cycles of seeds 31 and 35. The signatures take 3 to 7 s, and the 42 s are a second round for two devices. The site could address such devices itself. |
-| A signer of the root or a voter is late, and its replacement first needs the summaries or the proposal. | 4 s in the first cycles of seeds 31 and 33 |
+| A voter is late, and its replacement first needs the whole proposal. | 4 s in the first cycle of seed 33. Seed 31 lost as much at a signer of the root, which is fixed since. |
 | The decision meets the parts of nearer regions. | 6 to 8 s for 25 to 46 hops on seeds 21, 25 and 32 |
 | Spare and new members fetch tables. | 16 to 41 kB of messages at the busiest device of four first cycles |
 

@@ -7,9 +7,9 @@
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
-use crate::NodeId;
 use crate::crypto::Digest;
-use crate::wire::Item;
+use crate::wire::{Item, Threshold};
+use crate::{Mesh, NodeId};
 
 /// The most entries of each list in [`SignerLog`].
 const MAX_ENTRY_COUNT: usize = 256;
@@ -22,6 +22,13 @@ pub(crate) fn complete_signers(
 ) -> Vec<NodeId> {
     let count = (0..candidates.len()).find(|count| is_met(&[signers, &candidates[..*count]].concat()));
     candidates[..count.unwrap_or(candidates.len())].to_vec()
+}
+
+/// Returns the first signers under `leader`, as a device derives them that knows of no failure.
+pub(super) fn list_planned_signers(mesh: &Mesh, threshold: &Threshold, leader: NodeId) -> Vec<NodeId> {
+    let mut members = threshold.members.clone();
+    members.sort_by_key(|member| *member != leader);
+    complete_signers(&[], &members, |signers| threshold.is_met(mesh, signers))
 }
 
 fn push_bounded<T>(entries: &mut VecDeque<T>, entry: T) {
