@@ -50,6 +50,10 @@ On seeds 1, 12, 23 and 28, the busiest device then sent 198, 275, 159 and 205 kB
 A member that is still fetching the table answers a later member's fetch once it has the table.
 With that rule, seeds 31 to 35 sent 204, 212, 205, 225 and 216 kB, against 290, 248, 234, 244 and 233 kB before all three rules. Other changes lie in between here too.
 
+The link survey passed through nearly every busiest device, with 2 to 8.5 kB of messages. It ran because the decision came after half of `deadline`, which a first cycle's does wherever the committees lie.
+In the first cycle that a proposer times, the threshold is now three quarters. By itself, on the new seeds 41 to 46, that took the busiest device from 199, 185, 222, 240, 190 and 196 kB to 168, 171, 204, 240, 177 and 196 kB.
+The cost is that a cut which delays the first decision to between those thresholds is surveyed one cycle later.
+
 ## Wrong guesses
 
 - **That the tables' frames collide with their own acknowledgments.** At the lowest priority, which keeps one frame in flight, the busiest device sent 231, 299, 207, 235 and 247 kB, against 235, 297, 209, 221 and 302 kB.
@@ -62,7 +66,6 @@ With all of the above, seeds 1, 10, 12, 23 and 28 took 24.7, 26.6, 26.4, 23.1 an
 Seeds 31 to 35, on which these rules were not developed, took 36.0, 26.4, 25.0, 31.1 and 28.9 s, also in one round each. So two of five miss 30 s, and all five miss 200 kB.
 
 - Three of those five still exceed 200 kB, on devices near the root. Members that have missed the first table fetch a whole one, and the link survey and the new configuration add about 10 kB of messages.
-- The link survey passes through nearly every busiest device, with 2 to 8.5 kB of messages. Not tried: a higher threshold in `is_survey_due` for the first cycle, which is slow wherever the committees lie.
 - In seed 3, a corrupt collecting leader leaves one link for its shard's records and for the batches of other shards. Most builds took 24 to 27 s, but two needed a second round, and took 41 and 64 s.
 - A corrupt device on the only short link within a region puts some shards 30 to 60 hops from their storing site. Seed 10 of 1,000 devices takes about 60 s before and after these changes, in warm cycles too.
 - A successor is a poor leader. The other members are neighbors of the corrupt one, so they are two or three hops from each other, and most records enter over one link.

@@ -90,6 +90,8 @@ pub(crate) struct Relocator {
     surveyed_absent_count: usize,
     /// The cycle and the decision time of the latest binding round.
     latest_decision: Option<(u64, Duration)>,
+    /// The first cycle whose decision this device has timed. A start makes it about half as long again, under any placement.
+    first_cycle: Option<u64>,
 }
 
 impl Survey {
@@ -159,7 +161,8 @@ impl Relocator {
                 || changed_count > mesh.get_node_count() / ABSENCE_CHANGE_DIVISOR
                 || decision_time > (time + time / 4).max(mesh.get_policy().deadline / 2)
         };
-        (decision_time > mesh.get_policy().deadline / 2
+        let quarter_count = if self.first_cycle == Some(cycle) { 3 } else { 2 };
+        (decision_time > mesh.get_policy().deadline * quarter_count / 4
             || *configuration.get_placement() != Placement::default())
             && self.started_cycle != Some(cycle)
             && self.latest_survey.is_none_or(is_outdated)
@@ -265,6 +268,7 @@ impl Relocator {
     pub fn advance_survey(&mut self, runtime: &mut Runtime, is_leader: bool) {
         let (position, mesh) = (runtime.environment.get_cycle_position(), runtime.environment.mesh.clone());
         if runtime.get_latest_proposal().get_binding_cycle() == Some(position.cycle) {
+            self.first_cycle.get_or_insert(position.cycle);
             self.latest_decision.take_if(|(cycle, _)| *cycle != position.cycle);
             self.latest_decision
                 .get_or_insert((position.cycle, position.elapsed.saturating_sub(position.window)));
@@ -347,6 +351,16 @@ mod tests {
         };
         let times = [(0, 14), (1, 20), (2, 24), (3, 26), (10, 26), (11, 26), (12, 16), (13, 21)];
         assert_eq!(times.map(is_surveyed), [false, true, false, true, false, true, false, true]);
+    }
+
+    #[test]
+    fn the_first_decision_after_a_start_may_take_longer_without_a_survey() {
+        let mesh = create_ring();
+        let is_surveyed = |time| {
+            let mut relocator = Relocator { first_cycle: Some(0), ..Relocator::default() };
+            !handle_events(&mut relocator, &mesh, time, [Event::Idle]).is_empty()
+        };
+        assert_eq!([(0, 22), (0, 23), (1, 16)].map(is_surveyed), [false, true, true]);
     }
 
     #[test]
