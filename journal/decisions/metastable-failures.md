@@ -94,7 +94,7 @@ Only a timeout that the peer has answered since counts, so a dead neighbor is no
 
 Four further rules were added with these, and have no gain of their own on record. The first two alone left cycle 3 late on all of three seeds, at 32 to 131 s.
 
-- No extra round starts unless twice the reported delay fits before the window's end, beside its own time.
+- No extra round starts unless twice the reported delay fits before the window's end, beside its own time. This rule was removed again, since a recovery's own traffic reports such delays, and a report outlasts its queue by up to two round timeouts. In `storm` with 200 devices on Wi-SUN (generator seed 23, cycles of 150 s, `shard_size` 16, `region_size` 71), the root then held urgent summaries for a minute and started no second round: on 6 of 8 seeds, and once on real agents. Without the rule, every device settled on all 8. `overload` with 1,000 devices stays on time from cycle 3 on without it (seeds 1 and 2).
 - A spare member fetches no table during congestion, and asks only its site's leader. Before, a leader that was still fetching refused, and each member fetched 5 kB from another site. Those were up to half of a relay's bytes.
 - Congestion drops queued reports and ledger chunks. Their low priority protects only the device that holds them, and their long frames destroy those of its hidden neighbors.
 - Reports wait for a congested binding round, not only for a round timeout.

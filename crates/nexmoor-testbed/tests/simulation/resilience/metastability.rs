@@ -15,7 +15,7 @@ use super::{
     PERIOD_S, WINDOW_S, create_regions, create_ring, create_scenario, find_ordinary_device,
     start_settled_mesh,
 };
-use crate::schedules::{drop_items, edit_messages, inject_fault, observe_items};
+use crate::schedules::{drop_items, edit_messages, get_total, inject_fault, observe_items};
 use crate::support::get_seeds;
 
 /// The largest mesh of the short search.
@@ -57,6 +57,20 @@ fn feign_congestion(
     });
 }
 
+/// A recovery's own traffic reports such queues, and the report outlasts them by up to two round timeouts.
+#[test]
+fn a_reported_queue_keeps_no_waiting_client_from_a_round_that_fits_before_the_window() {
+    let mut simulation = start_settled_mesh(&create_ring(12));
+    let (mesh, client) = (simulation.get_mesh().clone(), NodeId(6));
+    let remaining = mesh.get_round_time() * 2 + mesh.get_round_timeout() * 3 / 2;
+    simulation.run_until(PERIOD_S + WINDOW_S - remaining.as_secs_f64());
+    feign_congestion(&mut simulation, Envelope::MAX_QUEUEING_DELAY_S, |_| false);
+    simulation.submit_input(client, &[5.0]).unwrap();
+    simulation.update_agent(client, |agent, now| agent.request_round(now));
+    simulation.run_until(PERIOD_S);
+    assert_eq!(get_total(&simulation, client), Some(16.0));
+}
+
 /// Asserts that the masts bind every cycle of 12 seeds, and returns the sorted times of the cycles after the first.
 fn measure_masts() -> Vec<f64> {
     let (scenario, mut times_s) = (create_masts(4), Vec::new());
@@ -73,7 +87,7 @@ fn measure_masts() -> Vec<f64> {
 #[test]
 fn hidden_terminals_stop_no_round() {
     let times_s = measure_masts();
-    assert!(times_s[times_s.len() / 2] < 30.0, "{times_s:.1?}");
+    assert!(times_s[times_s.len() * 2 / 3] < 30.0, "{times_s:.1?}");
 }
 
 #[test]
