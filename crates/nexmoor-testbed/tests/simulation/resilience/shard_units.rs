@@ -134,21 +134,31 @@ fn only_signatures_follow_a_predicted_outcome() {
     assert!(kinds.lock().unwrap().is_superset(&[(true, false), (false, true)].into()), "{kinds:?}");
 }
 
-/// A device that announced its second outcome at once made its neighbors fetch theirs, which were on their way. The links
-/// lose no frame, since a device is right to fetch an outcome that losses have delayed.
-#[test]
-fn no_device_fetches_the_outcome_of_an_iteration_from_a_neighbor() {
-    let mut scenario = create_scenario(200, "shard");
-    scenario.deployment.links.iter_mut().for_each(|link| link.loss = 0.0);
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+/// Returns how often a device asks a neighbor for an outcome in the first cycle of `scenario`.
+fn count_outcome_requests(scenario: &Scenario) -> usize {
+    let mut simulation = Simulation::new(scenario, 1).unwrap();
     simulation.run_until(WINDOW_S);
     let request_count = Arc::new(AtomicUsize::new(0));
     let (shared, nodes) = (request_count.clone(), simulation.get_mesh().get_nodes());
     observe_messages(&mut simulation, nodes, move |message| {
         shared.fetch_add(usize::from(*message == Message::OutcomeRequest), Ordering::Relaxed);
     });
-    assert_eq!(assert_settled(&scenario, &mut simulation, None), "block_jacobi");
-    assert_eq!(request_count.load(Ordering::Relaxed), 0);
+    assert_eq!(assert_settled(scenario, &mut simulation, None), "block_jacobi");
+    request_count.load(Ordering::Relaxed)
+}
+
+/// A device that announced its second outcome at once made its neighbors fetch theirs, which were on their way. The links
+/// lose no frame, since a device is right to fetch an outcome that losses have delayed.
+#[test]
+fn no_device_fetches_the_outcome_of_an_iteration_from_a_neighbor() {
+    let mut scenario = create_scenario(200, "shard");
+    scenario.deployment.links.iter_mut().for_each(|link| link.loss = 0.0);
+    assert_eq!(count_outcome_requests(&scenario), 0);
+}
+
+#[test]
+fn no_device_fetches_the_outcome_of_an_iteration_at_the_usual_loss() {
+    assert_eq!(count_outcome_requests(&create_scenario(200, "shard")), 0);
 }
 
 #[test]
