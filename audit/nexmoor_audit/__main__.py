@@ -14,12 +14,13 @@ from pathlib import Path
 from .analysis import Analysis
 from .checks import CHECKS
 from .clients import Clients
-from .deployment import DEFAULT_SCHEDULE_S, SHORT_SCHEDULE_S, generate_deployment
+from .deployment import DEFAULT_SCHEDULE_S, DEFAULT_SHARD_SIZE, FARMS, SHORT_SCHEDULE_S, generate_deployment
 from .episodes import COMMITTEE_FAULTS, FIRMWARE_MODES, PLAIN_FAULTS
 from .fleet import FLEET_CHANGES, SPARE_DEVICE_COUNT, FleetSchedule
 from .meshes import FirmwareMesh, PlainMesh
 from .mutations import list_undetected_mutations
 from .record import Record
+from .valves import Recorder, Valves
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,9 @@ class Phase:
     schedule_s: tuple[int, int] = SHORT_SCHEDULE_S
     solver_method: str = "auto"
     has_small_regions: bool = False
+    shard_size: int = DEFAULT_SHARD_SIZE
+    #: Adds valve clients, a recorder, allotments and replayed operator commands.
+    has_valves: bool = False
 
 
 PHASES = {
@@ -42,6 +46,17 @@ PHASES = {
     "fleet": Phase(36, FLEET_CHANGES, len(FLEET_CHANGES)),
     "committees": Phase(48, COMMITTEE_FAULTS, len(COMMITTEE_FAULTS), has_small_regions=True),
     "jacobi": Phase(24, [*PLAIN_FAULTS, *COMMITTEE_FAULTS], 6, solver_method="jacobi"),
+    "valves": Phase(24, PLAIN_FAULTS, 12, has_valves=True),
+    # At a period of 30 s, a recorder cannot fetch the reports of several regions as fast as they arise.
+    "shards": Phase(
+        72,
+        [*PLAIN_FAULTS, *COMMITTEE_FAULTS],
+        8,
+        (60, 5),
+        has_small_regions=True,
+        shard_size=16,
+        has_valves=True,
+    ),
 }
 MAX_PRINTED_VIOLATIONS = 5
 
@@ -60,19 +75,30 @@ def run_phase(arguments: argparse.Namespace, phase: str, directory: Path) -> Ana
     settings = PHASES[phase]
     device_count = arguments.devices or settings.device_count
     deployment = generate_deployment(generator, device_count, settings.schedule_s)
-    plan = replace(deployment.plans[0], solver_method=settings.solver_method)
+    plan = replace(deployment.plans[0], solver_method=settings.solver_method, shard_size=settings.shard_size)
     if phase == "fleet":
         plan = replace(plan, members=plan.members[:-SPARE_DEVICE_COUNT])
     if settings.has_small_regions:
         plan = replace(plan, region_limit=device_count // 2)
+    if settings.has_valves:
+        # The first farm's balance runs out after about five cycles, and the second's lasts.
+        deployment.allotments = {FARMS[0]: 4.0 * device_count, FARMS[1]: 200.0 * device_count}
     deployment.plans[0], record = plan, Record()
     print(f"seed {arguments.seed}, {phase}: {device_count} devices, method {plan.solver_method}")
     mesh_type = FirmwareMesh if phase == "firmware" else PlainMesh
     mesh = mesh_type(arguments.binary, directory, deployment, record, arguments.seed)
     clients = Clients(arguments.binary, mesh, deployment, record, arguments.seed)
     schedule = FleetSchedule(clients, generator)
+    if settings.has_valves:
+        clients.extra_steps = [
+            (Valves(clients).run_valve, list(deployment.devices)),
+            (clients.replay_quota, [0]),
+        ]
+    recorder = None
     try:
         schedule.run_start(mesh)
+        if settings.has_valves and isinstance(mesh, PlainMesh):
+            recorder = Recorder(mesh, generator.choice(deployment.members))
         for fault in choose_faults(arguments, phase, generator):
             if isinstance(mesh, FirmwareMesh):
                 schedule.run_firmware_episode(mesh, fault)
@@ -82,7 +108,11 @@ def run_phase(arguments: argparse.Namespace, phase: str, directory: Path) -> Ana
                 schedule.run_plain_episode(mesh, fault)
         schedule.run_fault_free_cycle()
         clients.stop_clients()
+        if recorder:
+            recorder.wait_for_ledger()
     finally:
+        if recorder:
+            recorder.stop_process()
         mesh.stop_agents()
     return Analysis(deployment, record)
 

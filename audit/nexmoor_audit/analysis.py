@@ -77,6 +77,29 @@ class Analysis:
         codes = self.deployment.decode_codes(item.answer["value"])
         return [code and find_serial(device, code) for device, code in enumerate(codes)]
 
+    @cached_property
+    def balances(self) -> dict[int, dict[str, float]]:
+        """Each farm's settled balance, by round."""
+        return {
+            item.round_number: item.answer["groups"]
+            for item in self.settled
+            if item.answer["stage"] == "balance"
+        }
+
+    def list_grants(self) -> list[Exchange]:
+        return [claim for claim in self.record.list_exchanges("claim") if claim.status == 200]
+
+    def list_binding_shares(self) -> dict[tuple[int, int], tuple[int, float]]:
+        """Returns the round and the value of each settled binding allocation, by cycle and device."""
+        return {
+            (item.answer["binding_cycle"], item.exchange.device): (item.round_number, item.answer["value"])
+            for item in self.settled
+            if item.answer["stage"] == "allocation" and item.answer["binding_cycle"] is not None
+        }
+
+    def get_cycle(self, time_s: float) -> int:
+        return int((time_s + self.record.unix_offset_s) // self.deployment.schedule_s[0])
+
     def get_cycle_start_s(self, cycle: int) -> float:
         return cycle * self.deployment.schedule_s[0] - self.record.unix_offset_s
 
@@ -128,12 +151,7 @@ class Analysis:
 
     def is_durable(self, write: Exchange, time_s: float) -> bool:
         """A 200 survives everything, and a 202 everything but a loss of its disk before `time_s`."""
-        return write.status == 200 or not any(
-            outage.kind == "lost_disk"
-            and outage.device == write.device
-            and write.start_s < outage.start_s < time_s
-            for outage in self.record.outages
-        )
+        return write.status == 200 or not self.record.has_lost_disk(write.device, write.start_s, time_s)
 
     def find_lost_input(self, device: int, serial: int, time_s: float, statuses: set[int]) -> Exchange | None:
         """Returns an input with a reply in `statuses` before `time_s` that began after input `serial` ended."""
@@ -208,7 +226,7 @@ class Analysis:
         recovered = {
             poll.device
             for poll in self.record.list_exchanges("status")
-            if poll.status == 200 and is_in_time(poll) and len(stages[poll.device]) == len(STAGES)
+            if poll.status == 200 and is_in_time(poll) and stages[poll.device].issuperset(STAGES)
             if poll.reply["stored_version"] == poll.reply["acknowledged_version"]
         }
         required = set(self.deployment.plans[episode.manifest_version - 1].members) - set(

@@ -46,6 +46,8 @@ class Clients:
         self.serials = [itertools.count(1) for _ in deployment.devices]
         self.counter = itertools.count(1)
         self.stop_event = threading.Event()
+        #: Further clients that `start_clients` runs, each at the listed devices.
+        self.extra_steps: list[tuple[Step, list[int]]] = []
         self.threads: list[threading.Thread] = []
 
     def send_request(self, kind: str, device: int, route: str, request: dict[str, Any]) -> Exchange:
@@ -137,6 +139,16 @@ class Clients:
             self.submit_quota(device, generator)
         return generator.expovariate(1 / 5)
 
+    def replay_quota(self, _: int, generator: random.Random) -> float:
+        """Submits a signed command again at any agent. No round may take it once its version is replaced."""
+        quotas = [quota for quota in self.record.list_exchanges("quota") if quota.status == 200]
+        device = generator.choice(self.deployment.members)
+        if quotas and self.is_writable(device):
+            self.send_request(
+                "replayed_quota", device, "POST /v1/parameters", generator.choice(quotas).request
+            )
+        return generator.expovariate(1 / 5)
+
     def wait_for_answer(self, _: int, generator: random.Random) -> float:
         if self.is_loading:
             is_fresh = generator.random() < 0.7
@@ -195,6 +207,7 @@ class Clients:
             (self.publish_value, self.publishers),
             (self.read_subscription, self.subscribers),
             (self.read_stream, self.subscribers[:3]),
+            *self.extra_steps,
         ]
         for step, step_devices in plan:
             for device in step_devices:

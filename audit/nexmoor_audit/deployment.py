@@ -18,6 +18,8 @@ STAGES = ("serials", "mean_moisture", "allocation", "groundwater")
 DEFAULT_SCHEDULE_S = (300, 20)
 SHORT_SCHEDULE_S = (30, 3)
 DEFAULT_REGION_SIZE = 400
+DEFAULT_SHARD_SIZE = 80
+FARMS = ("north", "middle", "south")
 QUORUM = 2 / 3
 ROUNDS_PER_VERSION = 10**9
 PHYSICAL_LIMITS = {"moisture": (0, 1), "priority": (0.001, 1000), "min_m3": (0, 10000), "max_m3": (0, 10000)}
@@ -33,6 +35,7 @@ class Plan:
     solver_method: str = "auto"
     #: The most devices in a region.
     region_limit: int = DEFAULT_REGION_SIZE
+    shard_size: int = DEFAULT_SHARD_SIZE
     ramp_width: float = 0.2
     #: By how many positions the order of the input fields is rotated.
     field_rotation: int = 0
@@ -50,6 +53,11 @@ class Deployment:
     #: The devices whose clients submit bursts.
     busy_devices: list[int]
     schedule_s: tuple[int, int]
+    #: The total water of each farm that has a limit. With any, the planner adds the stage `balance`.
+    allotments: dict[str, float] = field(default_factory=dict)
+
+    def get_farm(self, device: int) -> str:
+        return FARMS[device * len(FARMS) // len(self.devices)]
 
     @property
     def members(self) -> list[int]:
@@ -107,12 +115,14 @@ class Deployment:
         """Returns whether the newest version is connected without `removed`."""
         removed = {*removed, *self.list_nonmembers(self.plans[-1])}
         remaining = [device for device in self.devices if device not in removed]
-        return len(self.list_reachable(remaining[0], removed)) == len(remaining)
+        return bool(remaining) and len(self.list_reachable(remaining[0], removed)) == len(remaining)
 
     def write_files(self, directory: Path, ports: Sequence[int] = ()) -> None:
         """Writes the planner's input files for the newest version. With `ports`, nodes.csv has addresses."""
         members, recharge = self.members, self.plans[-1].recharge
-        addresses = [f"{device},127.0.0.1:{ports[device]}" for device in members if ports]
+        addresses = [
+            f"{device},127.0.0.1:{ports[device]},{self.get_farm(device)}" for device in members if ports
+        ]
         links = [f"{a},{b},0.1,10" for a in members for b in self.neighbors[a] if a < b and b in members]
         entries = [
             f"{row + 1} {column + 1} {value!r}"
@@ -122,7 +132,7 @@ class Deployment:
         ]
         size = f"{len(members)} {len(members)} {len(entries)}"
         files = {
-            "nodes.csv": ["node_id,address", *addresses] if ports else ["node_id", *map(str, members)],
+            "nodes.csv": ["node_id,address,farm", *addresses] if ports else ["node_id", *map(str, members)],
             "links.csv": ["node_a,node_b,loss,delay_ms", *links],
             "aquifer.mtx": ["%%MatrixMarket matrix coordinate real general", size, *entries],
             "recharge.csv": [
@@ -131,6 +141,10 @@ class Deployment:
             ],
             "workflow.toml": [self.format_workflow()],
         }
+        if self.allotments:
+            limits = {farm: f"{allotment!r},never" for farm, allotment in self.allotments.items()}
+            rows = [f"farm,{farm},none,{limits.get(farm, 'none,')}" for farm in FARMS]
+            files["caps.csv"] = ["group_by,group,cap_m3,allotment_m3,resets", *rows]
         directory.mkdir(parents=True, exist_ok=True)
         for name, lines in files.items():
             (directory / name).write_text("\n".join(lines) + "\n")
@@ -148,6 +162,7 @@ class Deployment:
 period = "{self.schedule_s[0]}s"
 input_window = "{self.schedule_s[1]}s"
 region_size = {math.ceil(plan.region_limit * len(limits) / 4)}
+shard_size = {plan.shard_size}
 {inputs}
 [[parameter]]
 name = "quota_m3"

@@ -8,6 +8,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
@@ -107,6 +108,7 @@ class PlainMesh:
 
     def save_snapshots(self) -> None:
         shutil.copytree(self.directory / "data", self.directory / "snapshots")
+        self.record.snapshot_s = time.monotonic()
 
     def replace_disk(self, device: int, condition: str, generator: random.Random) -> None:
         """Makes the data directory of a stopped agent an `old_disk`, `empty_disk` or `damaged_disk`."""

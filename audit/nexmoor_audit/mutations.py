@@ -7,8 +7,8 @@ from dataclasses import replace
 from typing import Any
 
 from .analysis import Analysis
-from .checks import Check, answers, operation, pubsub, writes
-from .record import Episode, Exchange, Record
+from .checks import Check, answers, billing, claims, operation, pubsub, writes
+from .record import Episode, Exchange, Ledger, Record
 
 
 def edit_answers(
@@ -141,6 +141,69 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
         analysis, "status", lambda item: replace(item, reply=item.reply | {"manifest_version": 99})
     )
     yield "an answer belongs to another manifest", operation.check_manifests, mixed
+    misstated = edit_answers(analysis, "serials", lambda _: {"counted_input": {}})
+    yield "counted_input is another input", writes.check_stated_inputs, misstated
+    rivals = add_lost_writes(analysis, "quota", lambda index: {"body": {"after_version": 0, "value": -index}})
+    yield "two quotas replace one version", writes.check_command_order, rivals
+    if record.ledger:
+        yield from list_valve_mutations(analysis, record.ledger)
+
+
+def list_valve_mutations(analysis: Analysis, ledger: Ledger) -> Iterator[tuple[str, Check, Record]]:
+    record, counter = analysis.record, itertools.count()
+
+    def edit_replies(kind: str, edit: Callable[[dict[str, Any]], dict[str, Any]]) -> Record:
+        return edit_exchanges(analysis, kind, lambda item: replace(item, reply=item.reply | edit(item.reply)))
+
+    def scale_column(column: str, factor: float) -> Record:
+        volumes = {key: row | {column: row[column] * factor} for key, row in ledger.volumes.items()}
+        return replace(record, ledger=replace(ledger, volumes=volumes))
+
+    grant = analysis.list_grants()[-1]
+    rival = replace(grant, reply=grant.reply | {"claim_id": "rival"})
+    yield "a cycle is granted twice", claims.check_single_grants, replace(record, exchanges=[grant, rival])
+    growing = edit_replies("claim", lambda reply: {"granted": reply["granted"] + next(counter)})
+    yield "a retry gets more", claims.check_single_grants, growing
+    closed_inputs = [
+        Exchange(
+            "input",
+            item.device,
+            {"serial": -index, "body": {"max_m3": 0}},
+            item.start_s - 2e-6,
+            item.start_s - 1e-6,
+            200,
+        )
+        for index, item in enumerate(analysis.list_grants(), start=1)
+    ]
+    unlimited = replace(record, exchanges=record.exchanges + closed_inputs)
+    yield "a grant exceeds the latest max_m3", claims.check_granted_volumes, unlimited
+    yield "a grant is 0", claims.check_granted_volumes, edit_replies("claim", lambda _: {"granted": 0})
+    other_round = edit_replies("claim", lambda reply: {"round": reply["round"] + 1})
+    yield "a grant rests on another round", claims.check_granted_volumes, other_round
+    extended = edit_replies("claim", lambda reply: {"valid_for_s": reply["valid_for_s"] + 2})
+    yield "a grant outlasts its cycle", claims.check_granted_volumes, extended
+    for code in ("already_claimed", "claim_history_unknown"):
+        refusals = [replace(item, status=409, reply={"code": code}) for item in analysis.list_grants()]
+        yield f"{code} has no cause", claims.check_refused_claims, replace(record, exchanges=refusals)
+    yield "a claim is forgotten", claims.check_reports, edit_replies("delivery", lambda _: {"granted": None})
+    reports = [replace(item, status=200) for item in record.list_exchanges("delivery")]
+    yield "a report is changed", claims.check_reports, replace(record, exchanges=reports)
+    yield "the ledger has other shares", billing.check_ledger_rounds, scale_column("allocated", 1.0001)
+    yield (
+        "the ledger lacks a cycle",
+        billing.check_ledger_rounds,
+        replace(record, ledger=replace(ledger, rounds={})),
+    )
+    yield "water is billed twice", billing.check_billed_volumes, scale_column("delivered", 1.0001)
+    yield "water is not billed", billing.check_billed_volumes, scale_column("delivered", 0.9999)
+    yield "an unreported claim is confirmed", billing.check_billed_volumes, scale_column("unconfirmed", 0)
+    yield "a balance is charged too much", billing.check_balances, scale_column("allocated", 0.9999)
+    raised = edit_answers(
+        analysis, "balance", lambda answer: {"groups": dict.fromkeys(answer["groups"], 1e9)}
+    )
+    yield "the allocation ignores a balance", answers.check_values, raised
+    fresh = edit_answers(analysis, None, lambda _: {"is_input_outdated": False})
+    yield "an outdated input is not stated", writes.check_stated_inputs, fresh
 
 
 def list_undetected_mutations(analysis: Analysis) -> Iterator[str]:

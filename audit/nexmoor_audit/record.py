@@ -50,6 +50,20 @@ class Outage:
 
 
 @dataclass
+class Ledger:
+    """What the recorder's file, `nexmoor export` and `nexmoor verify` show at the end of a run."""
+
+    #: The binding round of each cycle.
+    rounds: dict[int, int]
+    #: The exported volumes by cycle and device.
+    volumes: dict[tuple[int, int], dict[str, float]] = field(default_factory=dict)
+    failures: dict[str, Any] = field(default_factory=dict)
+
+    def get_volume(self, cycle: int, device: int, column: str) -> float:
+        return self.volumes.get((cycle, device), {}).get(column, 0)
+
+
+@dataclass
 class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     episodes: list[Episode] = field(default_factory=list)
@@ -58,6 +72,10 @@ class Record:
     process_errors: list[str] = field(default_factory=list)
     #: The cycles that began after the last fault, and so must have a binding round.
     fault_free_cycles: list[int] = field(default_factory=list)
+    #: When the images for `old_disk` were taken.
+    snapshot_s: float = 0
+    #: None in a phase without valves.
+    ledger: Ledger | None = None
     #: The Unix time at monotonic time 0.
     unix_offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
 
@@ -74,6 +92,12 @@ class Record:
             outage.start_s <= exchange.end_s and exchange.start_s <= outage.end_s
             for outage in self.outages
             if outage.device == exchange.device and outage.kind in kinds
+        )
+
+    def has_lost_disk(self, device: int, start_s: float, end_s: float = math.inf) -> bool:
+        return any(
+            (outage.kind, outage.device) == ("lost_disk", device) and start_s < outage.start_s < end_s
+            for outage in self.outages
         )
 
     def is_unconfirmed_input(self, exchange: Exchange) -> bool:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from ..analysis import Analysis
-from . import answers, operation, pubsub, writes
+from . import answers, billing, claims, operation, pubsub, writes
 
 Check = Callable[[Analysis], Iterator[str]]
 CHECKS: list[Check] = [
@@ -20,10 +20,19 @@ CHECKS: list[Check] = [
     writes.check_window_inputs,
     writes.check_counted_inputs,
     writes.check_stated_times,
+    writes.check_stated_inputs,
+    writes.check_command_order,
     writes.check_suspensions,
     writes.check_own_input,
     writes.check_isolated_receipts,
     writes.check_receipts,
+    claims.check_single_grants,
+    claims.check_granted_volumes,
+    claims.check_refused_claims,
+    claims.check_reports,
+    billing.check_ledger_rounds,
+    billing.check_billed_volumes,
+    billing.check_balances,
     pubsub.check_subscriptions,
     pubsub.check_versions,
     operation.check_recovery,

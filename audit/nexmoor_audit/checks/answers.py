@@ -33,12 +33,17 @@ def check_values(analysis: Analysis) -> Iterator[str]:
         if len(inputs) < len(writes) or (quota is not None and not is_usable(analysis.quotas.get(quota))):
             yield f"{item.format_context()}: uses an input or quota that was refused or never submitted"
         plan = analysis.deployment.get_plan(item.answer["round"])
-        solutions[item.round_number] = (len(writes), solve_workflow(analysis.deployment, plan, inputs, quota))
+        balances = analysis.balances.get(item.round_number, {})
+        if balances.keys() == analysis.deployment.allotments.keys():
+            solution = solve_workflow(analysis.deployment, plan, inputs, quota, balances)
+            solutions[item.round_number] = (len(writes), solution)
+        elif balances:
+            yield f"{item.format_context()}: has the balances {balances}"
     for item in (item for item in analysis.settled if item.round_number in solutions):
         answer, (contributor_count, solution) = item.answer, solutions[item.round_number]
         if answer["contributor_count"] != contributor_count:
             yield f"{item.format_context()}: contributor_count is not {contributor_count}"
-        elif answer["stage"] == "serials":
+        elif answer["stage"] in ("serials", "balance"):
             continue
         elif answer["stage"] not in solution:
             yield f"{item.format_context()}: is settled, but has no solution"
@@ -80,7 +85,8 @@ def check_finality(analysis: Analysis) -> Iterator[str]:
     for item in analysis.settled:
         stage = item.answer["stage"]
         scopes = {"value": (stage, None if stage in MESH_WIDE_STAGES else item.exchange.device)}
-        for name in ("value", *ROUND_FIELDS):
+        scopes["groups"] = (stage, None)
+        for name in (*scopes, *ROUND_FIELDS):
             expected = results.setdefault((item.round_number, name, scopes.get(name)), item.answer[name])
             if item.answer[name] != expected:
                 yield f"{item.format_context()}: {name} is {item.answer[name]}, and was settled as {expected}"

@@ -44,11 +44,8 @@ def check_manifests(analysis: Analysis) -> Iterator[str]:
         if any(answer["round"] // ROUNDS_PER_VERSION + 1 != version for answer in poll.reply["answers"]):
             yield f"{context}: an answer's round does not belong to manifest version {version}"
         previous_version, previous_s = previous.get(poll.device, (0, 0))
-        has_lost_disk = any(
-            (outage.kind, outage.device) == ("lost_disk", poll.device)
-            and previous_s < outage.start_s < poll.end_s
-            for outage in analysis.record.outages
-        )
-        if version < previous_version and not has_lost_disk:
+        if version < previous_version and not analysis.record.has_lost_disk(
+            poll.device, previous_s, poll.end_s
+        ):
             yield f"{context}: manifest version {version} follows {previous_version}"
         previous[poll.device] = (version, poll.start_s)
