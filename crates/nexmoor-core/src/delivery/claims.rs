@@ -244,7 +244,7 @@ impl Claims {
     }
 
     /// Grants the cycle of the observed `view` to `id`, up to `limit`, or repeats the grant of `id`. Returns the grant, and
-    /// whether it is new. Without a `limit`, a new claim of a positive share is refused, and a repeated one gets 0.
+    /// whether it is new or lowered. Without a `limit`, a new claim of a positive share is refused, and a repeated one gets 0.
     pub(super) fn claim_cycle(
         &self,
         accounts: &mut Accounts,
@@ -256,9 +256,12 @@ impl Claims {
             return Err(ClaimError::AlreadyReported(cycle));
         }
         if let Some((cycle, _)) = find_claim(accounts, id) {
-            let claim =
-                accounts.latest_claim.filter(|claim| claim.id == id).ok_or(ClaimError::CycleEnded(cycle))?;
-            return Ok((StoredClaim { granted: claim.granted.min(limit.unwrap_or(0.0)), ..claim }, false));
+            let claim = accounts.latest_claim.as_mut().filter(|claim| claim.id == id);
+            let claim = claim.ok_or(ClaimError::CycleEnded(cycle))?;
+            // The lower grant is stored, so that a later input cannot raise it again. The ledger keeps the first one.
+            let previous_volume = claim.granted;
+            claim.granted = previous_volume.min(limit.unwrap_or(0.0));
+            return Ok((*claim, claim.granted < previous_volume));
         }
         let cycle = requested_cycle.unwrap_or(view.cycle);
         if cycle < view.cycle {

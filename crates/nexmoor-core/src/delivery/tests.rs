@@ -151,6 +151,19 @@ fn an_earlier_round_is_not_granted_after_the_clocks_go_back() {
 }
 
 #[test]
+fn a_repeated_claim_never_gets_more_than_an_earlier_reply() {
+    let (mut claims, mut accounts) = (create_boot(0), Accounts::default());
+    let allocation = Some(Allocation { round: Round(2), share: 10.0, is_absent: false });
+    let view = CycleView { cycle: 5, confirmed_round: Some(Round(1)), allocation, ..CycleView::default() };
+    claims.observe_cycle(&mut accounts, &view);
+    let replies = [12.0, 7.0, 12.0].map(|limit| {
+        let (claim, has_changed) = claims.claim_cycle(&mut accounts, &view, ([0; 8], None), Some(limit)).unwrap();
+        (claim.granted, has_changed)
+    });
+    assert_eq!(replies, [(10.0, true), (7.0, true), (7.0, false)]);
+}
+
+#[test]
 fn a_cycle_with_outage_water_is_not_granted() {
     let (mut claims, mut accounts) = (create_boot(0), Accounts::default());
     let allocation = Some(Allocation { round: Round(2), share: 1.0, is_absent: false });
