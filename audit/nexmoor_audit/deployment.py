@@ -120,9 +120,7 @@ class Deployment:
     def write_files(self, directory: Path, ports: Sequence[int] = ()) -> None:
         """Writes the planner's input files for the newest version. With `ports`, nodes.csv has addresses."""
         members, recharge = self.members, self.plans[-1].recharge
-        addresses = [
-            f"{device},127.0.0.1:{ports[device]},{self.get_farm(device)}" for device in members if ports
-        ]
+        addresses = [f"{device},127.0.0.1:{ports[device]}" for device in members if ports]
         links = [f"{a},{b},0.1,10" for a in members for b in self.neighbors[a] if a < b and b in members]
         entries = [
             f"{row + 1} {column + 1} {value!r}"
@@ -132,7 +130,7 @@ class Deployment:
         ]
         size = f"{len(members)} {len(members)} {len(entries)}"
         files = {
-            "nodes.csv": ["node_id,address,farm", *addresses] if ports else ["node_id", *map(str, members)],
+            "nodes.csv": ["node_id,address", *addresses] if ports else ["node_id", *map(str, members)],
             "links.csv": ["node_a,node_b,loss,delay_ms", *links],
             "aquifer.mtx": ["%%MatrixMarket matrix coordinate real general", size, *entries],
             "recharge.csv": [
@@ -142,6 +140,10 @@ class Deployment:
             "workflow.toml": [self.format_workflow()],
         }
         if self.allotments:
+            farms = ["farm", *map(self.get_farm, members)]
+            files["nodes.csv"] = [
+                f"{row},{farm}" for row, farm in zip(files["nodes.csv"], farms, strict=True)
+            ]
             limits = {farm: f"{allotment!r},never" for farm, allotment in self.allotments.items()}
             rows = [f"farm,{farm},none,{limits.get(farm, 'none,')}" for farm in FARMS]
             files["caps.csv"] = ["group_by,group,cap_m3,allotment_m3,resets", *rows]

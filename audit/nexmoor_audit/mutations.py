@@ -141,8 +141,6 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
         analysis, "status", lambda item: replace(item, reply=item.reply | {"manifest_version": 99})
     )
     yield "an answer belongs to another manifest", operation.check_manifests, mixed
-    misstated = edit_answers(analysis, "serials", lambda _: {"counted_input": {}})
-    yield "counted_input is another input", writes.check_stated_inputs, misstated
     rivals = add_lost_writes(analysis, "quota", lambda index: {"body": {"after_version": 0, "value": -index}})
     yield "two quotas replace one version", writes.check_command_order, rivals
     if record.ledger:
@@ -202,8 +200,10 @@ def list_valve_mutations(analysis: Analysis, ledger: Ledger) -> Iterator[tuple[s
         analysis, "balance", lambda answer: {"groups": dict.fromkeys(answer["groups"], 1e9)}
     )
     yield "the allocation ignores a balance", answers.check_values, raised
+    misstated = edit_answers(analysis, "serials", lambda _: {"counted_input": {}})
+    yield "counted_input is another input", claims.check_stated_inputs, misstated
     fresh = edit_answers(analysis, None, lambda _: {"is_input_outdated": False})
-    yield "an outdated input is not stated", writes.check_stated_inputs, fresh
+    yield "an outdated input is not stated", claims.check_stated_inputs, fresh
 
 
 def list_undetected_mutations(analysis: Analysis) -> Iterator[str]:

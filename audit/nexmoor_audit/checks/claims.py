@@ -126,3 +126,24 @@ def check_reports(analysis: Analysis) -> Iterator[str]:
                 is_forgotten and not record.has_lost_disk(report.device, grant.start_s, report.end_s)
             ):
                 yield f"{format_context(report)}: the reply {report.reply} does not match the grant {grant.reply}"
+
+
+def check_stated_inputs(analysis: Analysis) -> Iterator[str]:
+    """A valve can rely on the binding answer's `counted_input`, and `is_input_outdated` reveals a newer stored input."""
+    for item in analysis.settled if analysis.record.ledger else ():
+        device, answer = item.exchange.device, item.answer
+        if (
+            item.exchange.kind != "binding"
+            or item.round_number not in analysis.serials
+            or device in analysis.list_dropped_devices(answer)
+        ):
+            continue
+        serial = analysis.serials[item.round_number][device]
+        write = analysis.inputs[device].get(serial)
+        if answer["counted_input"] != (write and write.request["body"]):
+            yield f"{item.format_context()}: counted_input is {answer['counted_input']}, not serial {serial}"
+        lost = not answer["is_input_outdated"] and analysis.find_lost_input(
+            device, serial, item.exchange.start_s, {200, 202}
+        )
+        if lost and not analysis.record.has_lost_disk(device, lost.start_s, item.exchange.end_s):
+            yield f"{item.format_context()}: is not outdated, but lacks serial {lost.request['serial']}"

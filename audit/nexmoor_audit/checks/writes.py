@@ -101,26 +101,6 @@ def check_command_order(analysis: Analysis) -> Iterator[str]:
             yield f"quota at device {quota.device}, {quota.end_s:.2f} s: another has replaced version {version} too"
 
 
-def check_stated_inputs(analysis: Analysis) -> Iterator[str]:
-    """`counted_input` is the input that the round's sum names, and `is_input_outdated` reveals a newer one."""
-    for item in analysis.settled:
-        device, answer = item.exchange.device, item.answer
-        if (
-            item.exchange.kind != "binding"
-            or item.round_number not in analysis.serials
-            or device in analysis.list_dropped_devices(answer)
-        ):
-            continue
-        serial = analysis.serials[item.round_number][device]
-        write = analysis.inputs[device].get(serial)
-        if answer["counted_input"] != (write and write.request["body"]):
-            yield f"{item.format_context()}: counted_input is {answer['counted_input']}, not serial {serial}"
-        if not answer["is_input_outdated"] and (
-            lost := analysis.find_lost_input(device, serial, item.exchange.start_s, {200, 202})
-        ):
-            yield f"{item.format_context()}: is not outdated, but lacks serial {lost.request['serial']}"
-
-
 def check_suspensions(analysis: Analysis) -> Iterator[str]:
     """A round suspends exactly the devices of the list that was acknowledged when it began, or of a later one."""
     orders = analysis.record.list_exchanges("suspension")

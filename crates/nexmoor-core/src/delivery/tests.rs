@@ -157,7 +157,8 @@ fn a_repeated_claim_never_gets_more_than_an_earlier_reply() {
     let view = CycleView { cycle: 5, confirmed_round: Some(Round(1)), allocation, ..CycleView::default() };
     claims.observe_cycle(&mut accounts, &view);
     let replies = [12.0, 7.0, 12.0].map(|limit| {
-        let (claim, has_changed) = claims.claim_cycle(&mut accounts, &view, ([0; 8], None), Some(limit)).unwrap();
+        let (claim, has_changed) =
+            claims.claim_cycle(&mut accounts, &view, ([0; 8], None), Some(limit)).unwrap();
         (claim.granted, has_changed)
     });
     assert_eq!(replies, [(10.0, true), (7.0, true), (7.0, false)]);
