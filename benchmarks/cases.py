@@ -1,27 +1,17 @@
-"""Every measured case. The expensive ones come first, so that they start first."""
+"""Every measured case."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import processes
 from scenarios import Json, Scenario
 from simulations import Run, measure_heap, measure_relay_failure, measure_simulation, measure_sum
 
-RADIOS = ["ieee802154_250", "wisun_fsk_50", "digimesh_900", "wisun_ofdm_1200", "unlimited"]
-MEDIA = [(4000, "hopping"), (1000, "hopping"), (1000, "shared")]
+RADIOS = ["ieee802154_250", "digimesh_900", "wisun_ofdm_1200", "unlimited"]
 SIZES = [250, 1000, 4000]
 SUM_METHODS = ["push_sum", "flooded_inputs", "routed_zones", "spanning_tree"]
 TOPOLOGIES = {"chain": ("calm", 301), "dense": ("valley", 1000), "uneven": ("valley", 1000)}
-CONTINUAL_SCENARIOS = {
-    "field 4000": Scenario("field", 4000, 12, "auto", deadline_s=30),
-    "dusk 4000": Scenario("dusk", 4000, 12, "auto", deadline_s=30),
-    "streaming 4000": Scenario("streaming", 4000, 2, "auto", deadline_s=30),
-    "field 1000": Scenario("field", 1000, 12, "auto", deadline_s=30),
-    "dusk 1000": Scenario("dusk", 1000, 12, "auto", deadline_s=30),
-    "streaming 1000": Scenario("streaming", 1000, 3, "auto", deadline_s=30),
-    "field 4000 hopping": Scenario("field", 4000, 6, "auto", medium="hopping", deadline_s=90),
-}
 
 
 @dataclass(frozen=True)
@@ -29,74 +19,77 @@ class Case:
     section: str
     name: str
     scenario: Scenario
-    measure: Callable[[Run], Json] = measure_simulation
     max_seed_count: int | None = None
+    measure: Callable[[Run], Json] = measure_simulation
     is_exclusive: bool = False
     """Whether the result depends on the machine's load, so that nothing else may run."""
+
+
+def build_case(section: str, network: str, scenario: Scenario, max_seed_count: int | None = None) -> Case:
+    """Names the case after its network, scenario, size and any fixed solver."""
+    words = [network, scenario.kind, str(scenario.device_count), scenario.method]
+    settings = {
+        "wisun": replace(scenario, radio="wisun", medium="hopping", cpu="cortex_a"),
+        "hopping": replace(scenario, medium="hopping", cpu="cortex_a"),
+        "shared": replace(scenario, medium="shared"),
+        "slow": replace(scenario, radio="wisun_fsk_50"),
+        "ideal": scenario,
+    }
+    return Case(section, " ".join(words).removesuffix(" auto"), settings[network], max_seed_count)
+
+
+def build_relay_case(network: str) -> Case:
+    case = build_case("relay", network, Scenario("valley", 1000, 1))
+    return replace(case, name=f"{network} relay killed", measure=measure_relay_failure)
 
 
 def build_exclusive_case(
     name: str, scenario: Scenario, measure: Callable[[Run], Json], seed_count: int = 1
 ) -> Case:
-    return Case(name, name, scenario, measure, max_seed_count=seed_count, is_exclusive=True)
+    return Case(name, name, scenario, seed_count, measure, is_exclusive=True)
 
 
 def build_sum_case(kind: str, size: int, method: str) -> Case:
     # Push-sum never stops sending, so it gets only 60 s where a whole cycle would show nothing more.
     is_short = method == "push_sum" and (kind == "valley" or size > 1000)
     scenario = Scenario(kind, size, 1, cycle_s=80 if is_short else 300)
-    return Case("sums", f"{kind} {size} {method}", scenario, partial(measure_sum, method), max_seed_count=1)
+    return Case("sums", f"{kind} {size} {method}", scenario, 1, partial(measure_sum, method))
 
 
 CASES = [
-    Case("large", "valley 40000 direct", Scenario("valley", 40_000, 1), max_seed_count=1),
-    *(Case("continual", name, scenario, max_seed_count=3) for name, scenario in CONTINUAL_SCENARIOS.items()),
+    *(build_case("wisun", "wisun", Scenario("valley", size)) for size in SIZES),
+    build_case("wisun", "wisun", Scenario("valley", 10_000, 2), 2),
+    *(build_case("wisun", "wisun", Scenario(kind, 4000), 3) for kind in ["steady", "storm"]),
+    *(build_case("wisun", "wisun", Scenario("valley", size, 2, "jacobi"), 2) for size in SIZES),
+    build_case("continual", "wisun", Scenario("field", 4000, 8, deadline_s=30), 3),
     *(
-        Case("media", f"valley {size} {medium}", Scenario("valley", size, 2, medium=medium), max_seed_count=2)
-        for size, medium in MEDIA
+        build_case("continual", "wisun", Scenario(kind, 1000, cycle_count, deadline_s=30), 3)
+        for kind, cycle_count in [("field", 12), ("dusk", 12), ("streaming", 3)]
     ),
-    Case("heap", "heap", Scenario("valley", 4000, 2), measure_heap, max_seed_count=1),
-    Case("agent", "device binary", Scenario("valley", 4000, 1), processes.measure_device_binary, 1),
+    *(build_case("media", "ideal", Scenario(kind, 4000), 3) for kind in ["valley", "storm"]),
+    build_case("media", "ideal", Scenario("valley", 4000, 2, "jacobi"), 2),
+    *(build_case("media", network, Scenario("valley", 4000, 2), 2) for network in ["hopping", "slow"]),
+    build_case("media", "shared", Scenario("valley", 1000, 2), 3),
+    build_case("large", "ideal", Scenario("valley", 40_000, 1), 1),
+    *map(build_relay_case, ["wisun", "ideal"]),
+    *(Case("radios", radio, Scenario("valley", 4000, 1, radio=radio), 1) for radio in RADIOS),
+    Case("radios", "twice the delay", Scenario("valley", 4000, 1, delay_factor=2), 1),
+    *(
+        Case("topologies", topology, Scenario(kind, size, 2, topology=topology), 3)
+        for topology, (kind, size) in TOPOLOGIES.items()
+    ),
+    Case("heap", "heap", Scenario("valley", 4000, 2), 1, measure_heap),
     *(
         build_sum_case(kind, size, method)
         for method in SUM_METHODS
-        for size in reversed(SIZES)
+        for size in SIZES
         for kind in ["calm", "valley"]
-    ),
-    Case("storm", "storm 4000 auto", Scenario("storm", 4000, method="auto")),
-    *(
-        Case(
-            "main" if size == 4000 else "sizes",
-            f"valley {size} {method}",
-            Scenario("valley", size, 3, method),
-        )
-        for size in reversed(SIZES)
-        for method in ["jacobi", "direct"]
-    ),
-    Case("main", "steady 4000 direct", Scenario("steady", 4000)),
-    Case("relay", "relay killed", Scenario("valley", 4000, 1), measure_relay_failure),
-    *(
-        Case("radios", radio, Scenario("valley", 4000, 1, "auto", radio=radio), max_seed_count=2)
-        for radio in RADIOS
-    ),
-    Case("radios", "twice the delay", Scenario("valley", 4000, 1, "auto", delay_factor=2), max_seed_count=2),
-    *(
-        Case("topologies", topology, Scenario(kind, size, 2, "auto", topology))
-        for topology, (kind, size) in TOPOLOGIES.items()
-    ),
-    build_exclusive_case(
-        "cluster", Scenario("valley", 1000, 2, "auto", cycle_s=90), processes.measure_cluster, 5
     ),
     build_exclusive_case(
         "grid",
         Scenario("ideal", 256, 3, "direct", "grid", "unlimited", cycle_s=8, input_window_s=1),
         processes.measure_grid,
     ),
-    build_exclusive_case(
-        "agent", Scenario("valley", 4000, 1, cycle_s=120), processes.measure_agent_resources
-    ),
     build_exclusive_case("throughput", Scenario("ideal", 3, 1), processes.measure_throughput),
-    build_exclusive_case(
-        "wall", Scenario("valley", 4000, method="auto"), partial(measure_simulation, is_exclusive=True)
-    ),
+    build_exclusive_case("wall", Scenario("valley", 4000), partial(measure_simulation, is_exclusive=True)),
 ]

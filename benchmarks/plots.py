@@ -9,7 +9,7 @@ from matplotlib.figure import Figure
 from results import Results
 
 MIN_ERROR = 1e-9
-PLOTTED_SIZES = [*SIZES, 40_000]
+PLOTTED_SIZES = [*SIZES, 10_000]
 
 
 def create_figure() -> tuple[Figure, list[Axes]]:
@@ -51,21 +51,24 @@ def draw_errors(results: Results, path: Path) -> None:
     save_figure(figure, path)
 
 
-def draw_sizes(results: Results, kind: str, methods: list[str], path: Path) -> None:
+def draw_sizes(results: Results, case_patterns: dict[str, str], path: Path) -> None:
+    """`case_patterns` maps each line's label to its cases' name, with `{}` for the size."""
     figure, (time_panel, byte_panel) = create_figure()
     time_panel.set(xlabel="devices", ylabel="slowest device (s)")
     byte_panel.set(xlabel="devices", ylabel="kB sent: median, busiest (dashed)")
 
     def draw_line(panel: Axes, method: str, field: str, style: str, label: str | None) -> None:
-        values = {size: results.find_maximum(f"{kind} {size} {method}", field) for size in PLOTTED_SIZES}
+        values = {
+            size: results.find_maximum(case_patterns[method].format(size), field) for size in PLOTTED_SIZES
+        }
         points = {size: value for size, value in values.items() if value}
         panel.plot(list(points), list(points.values()), style, label=label, markersize=4)
 
-    for index, method in enumerate(methods):
+    for index, method in enumerate(case_patterns):
         draw_line(time_panel, method, "time_s", f"C{index}o-", method)
         draw_line(byte_panel, method, "median_kb", f"C{index}o-", None)
         draw_line(byte_panel, method, "busiest_kb", f"C{index}o--", None)
-    draw_line(time_panel, methods[-1], "flood_s", "k:", "one flood")
+    draw_line(time_panel, list(case_patterns)[-1], "flood_s", "k:", "one flood")
     for panel in [time_panel, byte_panel]:
         ticks = [size for size in PLOTTED_SIZES if size <= panel.get_xlim()[1]]
         panel.set_xticks(ticks, [f"{size:,}" for size in ticks])
@@ -77,5 +80,7 @@ def draw_plots(results: Results, output_directory: Path) -> None:
     output_directory.mkdir(exist_ok=True)
     draw_errors(results, output_directory / "error-by-time.svg")
     # Push-sum never finishes, so its bytes depend only on when it is stopped.
-    draw_sizes(results, "calm", SUM_METHODS[1:], output_directory / "sums-by-size.svg")
-    draw_sizes(results, "valley", ["jacobi", "direct"], output_directory / "pipeline-by-size.svg")
+    sum_patterns = {method: f"calm {{}} {method}" for method in SUM_METHODS[1:]}
+    draw_sizes(results, sum_patterns, output_directory / "sums-by-size.svg")
+    solver_patterns = {"jacobi": "wisun valley {} jacobi", "default": "wisun valley {}"}
+    draw_sizes(results, solver_patterns, output_directory / "pipeline-by-size.svg")

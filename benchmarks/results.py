@@ -1,6 +1,7 @@
 """The cache of results: one entry for each case and seed, tagged with the program that produced it."""
 
 import json
+import statistics
 from pathlib import Path
 
 from scenarios import Json
@@ -28,6 +29,10 @@ class Results:
     def find_maximum(self, case: str, field: str) -> float | None:
         run = self.find_worst_run(case, field)
         return float(run[field]) if run else None
+
+    def compute_mean(self, case: str, field: str) -> float | None:
+        values = [float(run[field]) for run in self.list_runs(case) if field in run]
+        return statistics.mean(values) if values else None
 
     def add_run(self, run: Json) -> None:
         """Saves `run`, and drops its case's runs of the same seed or of another build."""

@@ -98,6 +98,8 @@ def measure_cases(arguments: argparse.Namespace, results: Results) -> bool:
     arguments.program = (arguments.program or build_programs()).resolve()
     build = describe_build(arguments.program)
     cases = [case for case in CASES if case.section in set(arguments.only) - set(arguments.skip)]
+    # The costly cases start first, so that none runs alone at the end.
+    cases.sort(key=lambda case: -case.scenario.device_count * case.scenario.cycle_count)
     cached = {(run["case"], run["seed"]) for run in results.runs if run["build"] == build["build"]}
     for is_exclusive in [False, True]:
         executor = ThreadPoolExecutor(1 if is_exclusive else arguments.jobs)

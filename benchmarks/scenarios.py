@@ -17,10 +17,11 @@ class Scenario:
     kind: str
     device_count: int
     cycle_count: int = 3
-    method: str = "direct"
+    method: str = "auto"
     topology: str | None = None
     radio: str = "wisun_fsk_150"
     medium: str = "ideal"
+    cpu: str = "none"
     deadline_s: float | None = None
     """If set, the run is judged by its on-time share, for faults or inputs that never stop."""
     delay_factor: float = 1
@@ -67,6 +68,7 @@ def write_scenario(
             "input_window_s": scenario.input_window_s,
             "radio_profile": scenario.radio,
             "medium": scenario.medium,
+            "cpu_profile": scenario.cpu,
             "quota_m3": settings["quota_m3"][: scenario.cycle_count],
         }
 

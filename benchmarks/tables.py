@@ -1,16 +1,14 @@
 """Renders the results as Markdown tables. A case with a failed run is never shown as meeting a target."""
 
 import re
-import statistics
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
+from itertools import product
 from pathlib import Path
 
-from cases import CASES, CONTINUAL_SCENARIOS, MEDIA, RADIOS, SIZES, SUM_METHODS, TOPOLOGIES
+from cases import CASES, SIZES, SUM_METHODS
 from results import Results
-
-JACOBI, DIRECT, STEADY = "valley 4000 jacobi", "valley 4000 direct", "steady 4000 direct"
-STORM, LARGE = "storm 4000 auto", "valley 40000 direct"
 
 
 @dataclass(frozen=True)
@@ -23,7 +21,6 @@ class Target:
     unit: str
     must: float | None
     goal: float | None
-    flood_ratio: float | None = None
     is_minimum: bool = False
 
     def get_verdict(self) -> str:
@@ -68,47 +65,48 @@ def describe_failures(results: Results, case: str) -> str:
 
 
 def list_targets(results: Results) -> list[Target]:
-    get_value = results.find_maximum
-
     def build_target(title: str, case: str, field: str, unit: str, must: float, goal: float | None) -> Target:
-        flood_ratio = get_flood_ratio(results, case) if field == "time_s" else None
-        return Target(title, case, get_value(case, field), unit, must, goal, flood_ratio)
+        return Target(title, case, results.find_maximum(case, field), unit, must, goal)
 
-    def build_memory_target(statistic: str, device: str) -> Target:
-        parts = [get_value("agent", f"{statistic}_anonymous_mb"), get_value("device binary", "mapped_mb")]
-        total = None if None in parts else sum(filter(None, parts))
-        return Target(f"resident memory, 4,000 devices, {device}", "agent", total, "MB", 12, 6)
+    def build_time_target(case: str, must: float, goal: float) -> Target:
+        return build_target(case, case, "time_s", "s", must, goal)
 
-    speed_ratio = divide_values(get_value("cluster", "time_s"), get_value("cluster", "simulated_time_s"))
-    deviation = None if speed_ratio is None else 100 * abs(speed_ratio - 1)
-    time_growth = divide_values(get_flood_ratio(results, LARGE), get_flood_ratio(results, DIRECT))
-    byte_growth = divide_values(get_value(LARGE, "median_kb"), get_value(DIRECT, "median_kb"))
-    rate, write_ms = get_value("throughput", "inputs_per_s"), get_value("throughput", "write_ms")
-    p99_ms, p99_goal_ms = get_value("throughput", "p99_ms"), write_ms and 2 * write_ms + 2
+    def build_share_target(case: str, must: float) -> Target:
+        share = results.compute_mean(case, "on_time_percent")
+        return Target(f"{case}, on time", case, share, "%", must, 99.9, is_minimum=True)
+
+    def build_traffic_target(case: str, must: float) -> Target:
+        return build_target("the same, busiest device", case, "busiest_kb", "kB", must, None)
+
+    def build_relay_target(case: str, must: float) -> Target:
+        return build_target(f"{case}, extra time", case, "extra_s", "s", must, None)
+
+    rate, write_ms = (results.find_maximum("throughput", field) for field in ["inputs_per_s", "write_ms"])
+    p99_ms, p99_goal_ms = results.find_maximum("throughput", "p99_ms"), write_ms and 2 * write_ms + 2
     return [
-        build_target("`valley`, 4,000, Jacobi", JACOBI, "time_s", "s", 45, 30),
-        build_target("`valley`, 4,000, `direct`", DIRECT, "time_s", "s", 20, 14),
-        build_target("`steady`, 4,000, `direct`", STEADY, "time_s", "s", 24, 16),
-        build_target("`valley`, 4,000, `hopping`", "valley 4000 hopping", "time_s", "s", 60, 38),
-        build_target("`valley`, 4,000, `wisun_fsk_50`", "wisun_fsk_50", "time_s", "s", 70, 40),
-        build_target("`valley`, 1,000, `shared`", "valley 1000 shared", "time_s", "s", 60, 30),
-        build_target("`valley`, 1,000, Jacobi", "valley 1000 jacobi", "time_s", "s", 28, 18),
-        build_target("`valley`, 1,000, `direct`", "valley 1000 direct", "time_s", "s", 12, 8),
-        build_target("`valley`, 1,000 processes", "cluster", "time_s", "s", 11, 7),
-        Target("the same, difference from the simulator", "cluster", deviation, "%", 20, None),
-        build_target("`storm`, 4,000, after the last fault", STORM, "time_s", "s", 30, 20),
-        build_target("busiest relay killed in mid-sweep, extra time", "relay killed", "extra_s", "s", 5, 2),
-        build_target("sent in a cycle, median device, `direct`", DIRECT, "median_kb", "kB", 60, 15),
-        build_target("sent in a cycle, busiest device, `direct`", DIRECT, "busiest_kb", "kB", 300, 160),
-        build_memory_target("median", "median agent"),
-        build_memory_target("max", "largest agent"),
-        build_target("CPU in a cycle, 4,000 devices, median agent", "agent", "median_cpu_ms", "ms", 200, 50),
-        build_target("CPU in a cycle, 4,000 devices, busiest agent", "agent", "max_cpu_ms", "ms", 200, 50),
+        build_time_target("wisun valley 4000", 30, 16),
+        build_traffic_target("wisun valley 4000", 200),
+        build_share_target("wisun field 4000", 95),
+        build_traffic_target("wisun field 4000", 560),
+        build_time_target("wisun valley 1000", 18, 10),
+        build_time_target("wisun valley 10000", 45, 26),
+        build_time_target("wisun steady 4000", 36, 22),
+        build_time_target("wisun storm 4000", 40, 25),
+        build_time_target("wisun valley 1000 jacobi", 60, 30),
+        build_share_target("wisun field 1000", 99),
+        build_share_target("wisun dusk 1000", 97),
+        build_share_target("wisun streaming 1000", 99),
+        build_relay_target("wisun relay killed", 8),
+        build_relay_target("ideal relay killed", 5),
+        build_time_target("ideal valley 4000", 13, 8),
+        build_time_target("ideal storm 4000", 25, 15),
+        build_time_target("ideal valley 4000 jacobi", 30, 20),
+        build_time_target("ideal valley 40000", 90, 45),
+        build_time_target("hopping valley 4000", 30, 16),
+        build_time_target("slow valley 4000", 40, 25),
+        build_time_target("shared valley 1000", 35, 20),
         build_target("protocol heap, 4,000 devices, median agent", "heap", "median_kb", "kB", 512, 64),
         build_target("protocol heap, 4,000 devices, largest agent", "heap", "max_kb", "kB", 512, 64),
-        build_target("`valley`, 40,000, `direct`", LARGE, "time_s", "s", 90, 45),
-        Target("the same, floods relative to 4,000", LARGE, time_growth, "x", None, 1),
-        Target("the same, median bytes relative to 4,000", LARGE, byte_growth, "x", None, 2),
         build_target("16 x 16 processes on 8 cores, mean", "grid", "mean_time_s", "s", 1, 0.2),
         build_target("the same, all stages", "grid", "time_s", "s", 6, 2),
         Target("stored inputs, 64 clients", "throughput", rate, "/s", 5000, None, is_minimum=True),
@@ -122,19 +120,20 @@ def render_targets(results: Results) -> str:
         [
             target.title,
             *(format_number(value, target.unit) for value in [target.must, target.goal, target.value]),
-            format_number(target.flood_ratio),
-            describe_runs(results, target.case),
             describe_failures(results, target.case) or target.get_verdict(),
         ]
         for target in list_targets(results)
     )
-    return format_table(["measure", "must", "goal", "measured", "floods", "seeds x cycles", "result"], rows)
+    return format_table(["measure", "must", "goal", "measured", "result"], rows)
+
+
+def format_range(values: list[float]) -> str:
+    return " to ".join(dict.fromkeys(map(format_number, [min(values), max(values)]))) if values else "-"
 
 
 def format_figures(results: Results, case: str) -> list[str]:
     error = results.find_maximum(case, "error")
     return [
-        format_number(results.find_maximum(case, "time_s")),
         format_number(get_flood_ratio(results, case)),
         format_number(results.find_maximum(case, "median_kb")),
         format_number(results.find_maximum(case, "busiest_kb")),
@@ -142,53 +141,55 @@ def format_figures(results: Results, case: str) -> list[str]:
     ]
 
 
-FIGURE_HEADER = ["time (s)", "floods", "median kB", "busiest kB", "error"]
+FIGURE_HEADER = ["floods", "median kB", "busiest kB", "error"]
 
 
-def render_scenarios(results: Results) -> str:
-    sizes = [f"valley {size} {method}" for method in ["direct", "jacobi"] for size in SIZES]
-    sizes += [f"valley {size} {medium}" for size, medium in MEDIA]
-    cases = [*sizes, LARGE, STEADY, STORM, "relay killed", *RADIOS, "twice the delay", *TOPOLOGIES]
-    rows = ([case, describe_runs(results, case), *format_figures(results, case)] for case in cases)
-    return format_table(["case", "seeds x cycles", *FIGURE_HEADER], rows)
+def render_scenarios(sections: list[str], results: Results) -> str:
+    def format_times(case: str, cycles: slice) -> str:
+        runs = results.list_runs(case)
+        return format_range([time_s for run in runs for time_s in run.get("cycle_times_s", [])[cycles]])
+
+    rows = (
+        [
+            case.name,
+            describe_runs(results, case.name),
+            *(format_times(case.name, cycles) for cycles in [slice(1), slice(1, None)]),
+            *format_figures(results, case.name),
+        ]
+        for case in CASES
+        if case.section in sections
+    )
+    header = ["case", "seeds x cycles", "first cycle (s)", "later cycles (s)", *FIGURE_HEADER]
+    return format_table(header, rows)
 
 
 def render_on_time_shares(results: Results) -> str:
     def format_shares(case: str, field: str) -> str:
         shares = [run[field] for run in results.list_runs(case) if field in run]
-        return f"{statistics.mean(shares):.0f}% ({min(shares):.0f} to {max(shares):.0f})" if shares else "-"
+        return f"{format_number(results.compute_mean(case, field))}% ({format_range(shares)})"
 
     rows = (
         [
             case,
-            format_number(scenario.deadline_s, "s"),
             describe_runs(results, case),
             describe_failures(results, case) or format_shares(case, "on_time_percent"),
             format_shares(case, "acknowledged_percent"),
             *(format_number(results.find_maximum(case, field)) for field in ["median_kb", "busiest_kb"]),
         ]
-        for case, scenario in CONTINUAL_SCENARIOS.items()
+        for case in [case.name for case in CASES if case.section == "continual"]
     )
-    header = [
-        "case",
-        "deadline",
-        "seeds x cycles",
-        "on time",
-        "acknowledged on time",
-        "median kB",
-        "busiest kB",
-    ]
+    header = ["case", "seeds x cycles", "on time", "acknowledged on time", "median kB", "busiest kB"]
     return format_table(header, rows)
 
 
 def render_sums(results: Results) -> str:
-    rows = (
-        [f"`{kind}`", f"{size:,}", f"`{method}`", *format_figures(results, f"{kind} {size} {method}")]
-        for kind in ["calm", "valley"]
-        for size in SIZES
-        for method in SUM_METHODS
-    )
-    return format_table(["scenario", "devices", "method", *FIGURE_HEADER], rows)
+    def format_row(kind: str, size: int, method: str) -> list[str]:
+        case = f"{kind} {size} {method}"
+        time = format_number(results.find_maximum(case, "time_s"))
+        return [f"`{kind}`", f"{size:,}", f"`{method}`", time, *format_figures(results, case)]
+
+    rows = (format_row(*key) for key in product(["calm", "valley"], SIZES, SUM_METHODS))
+    return format_table(["scenario", "devices", "method", "time (s)", *FIGURE_HEADER], rows)
 
 
 def render_failures(results: Results) -> str:
@@ -217,10 +218,11 @@ def render_sources(results: Results) -> str:
 
 def update_page(path: Path, results: Results) -> None:
     """Replaces the text between `<!-- begin NAME -->` and `<!-- end -->`, and leaves the prose alone."""
-    renderers = {
+    renderers: dict[str, Callable[[Results], str]] = {
         "on_time": render_on_time_shares,
         "targets": render_targets,
-        "scenarios": render_scenarios,
+        "wisun": partial(render_scenarios, ["wisun"]),
+        "scenarios": partial(render_scenarios, ["media", "large", "radios", "topologies"]),
         "sums": render_sums,
         "failures": render_failures,
         "sources": render_sources,
