@@ -130,6 +130,9 @@ Dropping a long queue of them at the window's start gained 4 s, since the backlo
 
 **A possible loop of returns.** One seed of the fault search (157) did not end on the first version of the rule for returns, with the proposer busy in ever new passes. The cause was not confirmed, and later versions pass that seed. Returns now start at most four rounds in a cycle, so one that no round completes cannot loop.
 
+**A possible loop of batch requests.** `nexmoor search --seeds 196..197` had not ended after 20 CPU minutes on a build shortly after commit a06a2c25. A profile showed a loop of a proposer's request for a batch, its signing, its summary and a new notice.
+That seed passes in 2 to 4 s on earlier and later builds. Whether the loop is fixed or has only moved to other seeds was not established.
+
 A feigned queue at the first root no longer keeps replaced members from returning in its test, probably because the second root now starts that round.
 
 **Replacement can be outrun.** On 26 real agents with a period of 15 s, pairs of council members were killed 16 s apart. The first pair was replaced after 28 s: a full poll has to miss it, and then a probe has to time out. So up to four members were dead at once, and the rounds continued. A slightly slower replacement leaves six dead, and no quorum. No timeout was shortened for that.
