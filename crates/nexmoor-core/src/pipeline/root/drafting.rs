@@ -59,8 +59,9 @@ pub(super) struct Drafter {
     pub gathering: Gathering,
     /// The prefixes of the summaries that the other signers have been sent.
     forwarded: Vec<[u8; 4]>,
-    /// By leader: the arrival of the latest notice whose batch has been requested.
-    answered_notices: BTreeMap<NodeId, Instant>,
+    /// The arrival of the latest notice whose batch has been requested, under the notice's own key. One device may lead
+    /// several regions, and notices that shared an entry would be answered in every pass.
+    answered_notices: BTreeMap<(ZoneId, NodeId), Instant>,
     /// The proposal that is being endorsed, and the request for that.
     draft: Option<(Endorsement, RequestBody)>,
     /// If the first signers endorse `draft` without a request: how long its summaries may still be on their way to them.
@@ -201,7 +202,8 @@ impl Drafter {
             held.renewal_time > held.start || batches.any(|header| header.depth > 0)
         };
         for held in summaries.list_notices().filter(|held| !held.is_fulfilled).filter(may_be_held) {
-            if self.answered_notices.insert(held.leader, held.renewal_time) != Some(held.renewal_time) {
+            let key = (held.notice.region, held.leader);
+            if self.answered_notices.insert(key, held.renewal_time) != Some(held.renewal_time) {
                 let body = RequestBody::Heartbeat { round: runtime.get_next_round() };
                 let request = runtime.sign_request(Digest::default(), body);
                 runtime.send_item(Audience::Any, &[held.leader], &request);

@@ -124,6 +124,44 @@ fn endless_notices_delay_a_round_by_at_most_three_quarters_of_a_round_timeout() 
 }
 
 #[test]
+fn a_leader_of_two_regions_gets_at_most_one_batch_request_for_each_notice() {
+    let links = (0..12).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut scenario = crate::support::create_scenario(12, links).add_readings(0, |_| vec![1.0]);
+    (scenario.deployment.layout.cell_size, scenario.deployment.workflow.policy.region_size) = (2, 0);
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    let mesh = simulation.get_mesh().clone();
+    let (configuration, regions) = (mesh.get_first_configuration(), &mesh.get_regions()[..2]);
+    let proposer = configuration.list_proposers()[0];
+    let is_in_both =
+        |node| regions.iter().all(|region| configuration.get_sites(&mesh, *region).contains(node));
+    let leader = mesh.get_nodes().filter(|node| *node != proposer && is_in_both(*node)).last().unwrap();
+    let injector = Injector::install_filter(&mut simulation, leader);
+    let (sender, batch_requests) = std::sync::mpsc::channel();
+    crate::schedules::observe_messages(&mut simulation, [proposer], move |message| {
+        if let Message::Routed(Envelope { item: Item::Request(signed), .. }) = message
+            && matches!(signed.content.body, RequestBody::Heartbeat { .. })
+        {
+            _ = sender.send(());
+        }
+    });
+    simulation.submit_input(proposer, &[5.0]).unwrap();
+    // The renewals of the two regions arrive alternately, so their times always differ.
+    let mut notice_count = 0;
+    while get_total(&simulation, proposer) != Some(16.0) {
+        assert!(f64::from(notice_count) * NOTICE_INTERVAL_S < SETTLE_S);
+        let region = regions[notice_count as usize % 2];
+        let notice = Notice { region, time_ms: u64::MAX, trigger: RoundTrigger::Urgent };
+        send_notice(&mut simulation, &injector, proposer, notice);
+        notice_count += 1;
+    }
+    let request_count = batch_requests.try_iter().count() as u32;
+    assert!(
+        (2..=notice_count).contains(&request_count),
+        "{request_count} requests for {notice_count} notices"
+    );
+}
+
+#[test]
 fn an_input_counts_after_faulty_firmware_has_signed_a_later_input_id_of_its_boot() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let (device, mesh) = (members[6], simulation.get_mesh().clone());
