@@ -119,7 +119,7 @@ The five seeds pass with these rules.
 **The search does not pass.** Of the next 100 seeds (3000 to 3099, up to 100 devices), 6 failed. Five have masts, and take 69 to 235 s in the judged cycle. In the two that were traced, no backlog of the fault was left: the mast jammed anew, once under an extra round that had started in the window and took 23 s.
 Which seeds fail changes with any change of timing. Meshes of over 150 devices were not searched.
 
-Masts have that tail without any fault. `hidden_terminals_stop_no_round` required 30 s of three cycles, and passed on about half of the random streams before and after these rules. It now requires that 48 cycles bind and that their median meets the 30 s, and an expected failure covers the tail.
+Masts have that tail without any fault. `hidden_terminals_stop_no_round` required 30 s of three cycles, and passed on about half of the random streams before and after these rules. It now requires that 48 cycles bind and that two thirds of the 36 warm ones meet the 30 s, and an expected failure covers the tail.
 
 Exempting the devices at a mast from the overload rule seemed right, since their window keeps the radio's queue empty. It was reverted: the masts' first cycle took 29.1 s instead of 26.7 s (24 seeds; 31.7 s before all of these rules), and that of the surveyed mesh 237 s instead of 118 s.
 
