@@ -128,10 +128,7 @@ On two untraced seeds of `overload` on Wi-SUN (5 and 8502), 99.9% were on time i
 **The canal** (1,000 devices on `hopping`, seed 8501) binds the cycle after its partition in 51 s, against 28 s for its first. The delivery reports of the missed cycle cross up to 60 hops, which uses up the relays' budget for background data, and 1 MB of them still travel in the next window.
 Dropping a long queue of them at the window's start gained 4 s, since the backlog is spread thinly over many relays. Not tried: relays that drop every report during the window, and reports that are aggregated per shard.
 
-**A possible loop of returns.** One seed of the fault search (157) did not end on the first version of the rule for returns, with the proposer busy in ever new passes. The [cause](../bugs/rounds/proposer_spins_on_notices.md) was later found in the answers to notices, and not in the returns. As a precaution, returns start at most four rounds in a cycle, so one that no round completes cannot loop.
-
-**A possible loop of batch requests.** `nexmoor search --seeds 196..197` had not ended after 20 CPU minutes on a build shortly after commit a06a2c25. A profile showed a loop of a proposer's request for a batch, its signing, its summary and a new notice.
-That seed passes in 2 to 4 s on earlier and later builds. Whether the loop is fixed or has only moved to other seeds was not established.
+**A suspected loop of returns.** One seed of the fault search (157) did not end on the first version of the rule for returns, with the proposer busy in ever new passes. The [cause](../bugs/rounds/proposer_spins_on_notices.md) was later found in the answers to notices, and not in the returns. As a precaution, returns start at most four rounds in a cycle, so one that no round completes cannot loop.
 
 A feigned queue at the first root no longer keeps replaced members from returning in its test, probably because the second root now starts that round.
 

@@ -12,6 +12,7 @@ Found twice by the fault search, which did not end on seeds 196 and 157 of unrel
 **Fix.** The answers have the same key as the notices. The requests are then bounded by the notices that arrive. The core's other places that compare an inserted value with the previous one were listed, and the only other map among them, `relayed_versions`, is keyed by the record's own device.
 
 **Test.** `a_leader_of_two_regions_gets_at_most_one_batch_request_for_each_notice` scripts alternating notices of a remote leader, so it fails by an assertion and does not hang. Without the fix, 17 notices drew 21 requests.
+With only this fix applied to the build that hung, seed 196 passes in 1.5 s. The search of seeds 700280..700320 also hung on 0e524579, and ends in 13 s with the fix. Seed 157 was not run again on its own build with the fix.
 
 **Wrong guess.** Seed 157 was first blamed on the rounds that returning members start, and ba51cc6b [limited those](../../decisions/metastable-failures.md). That limit has no effect on this loop.
 
