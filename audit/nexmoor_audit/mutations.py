@@ -196,10 +196,10 @@ def list_valve_mutations(analysis: Analysis, ledger: Ledger) -> Iterator[tuple[s
     yield "water is not billed", billing.check_billed_volumes, scale_column("delivered", 0.9999)
     yield "an unreported claim is confirmed", billing.check_billed_volumes, scale_column("unconfirmed", 0)
     yield "a balance is charged too much", billing.check_balances, scale_column("allocated", 0.9999)
-    raised = edit_answers(
-        analysis, "balance", lambda answer: {"groups": dict.fromkeys(answer["groups"], 1e9)}
+    exhausted = edit_answers(
+        analysis, "balance", lambda answer: {"groups": dict.fromkeys(answer["groups"], 0)}
     )
-    yield "the allocation ignores a balance", answers.check_values, raised
+    yield "the allocation ignores a balance", answers.check_values, exhausted
     misstated = edit_answers(analysis, "serials", lambda _: {"counted_input": {}})
     yield "counted_input is another input", claims.check_stated_inputs, misstated
     fresh = edit_answers(analysis, None, lambda _: {"is_input_outdated": False})
