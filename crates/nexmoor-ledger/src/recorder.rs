@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,8 @@ use crate::{ArchiveSource, CycleRow, LedgerError, LedgerManifest, format1};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The versions before the agent's whose manifests are requested from it.
 pub(crate) const FORMER_VERSION_COUNT: usize = 32;
+/// While reports are being fetched, the pause after a failed probe is this multiple of its duration.
+const PROBE_PAUSE_FACTOR: f64 = 3.0;
 
 /// What a recorder has to report.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -113,8 +116,12 @@ pub struct Recorder {
     first_cycle: u64,
     /// The one cycle for which a holder is being asked although no certificate shows that it had a round.
     probed_cycle: Option<u64>,
+    /// The Unix time at which that began.
+    probe_start_s: f64,
     /// Whether that holder has failed, so that the next poll selects the newest cycle again.
     has_probe_failed: bool,
+    /// The Unix times between which no probe starts while reports are being fetched. The agent serves a probe first.
+    probe_pause_s: Range<f64>,
     /// The holders that have failed while there has been no `latest_round`. A newer cycle's fetch starts with the next holder.
     probe_failure_count: usize,
     /// The cycles that provably had no binding round. A later decision may not show that, since its list is a superset.
@@ -199,7 +206,9 @@ impl Recorder {
             stored_holders: None,
             first_cycle: 0,
             probed_cycle: None,
+            probe_start_s: 0.0,
             has_probe_failed: false,
+            probe_pause_s: 0.0..0.0,
             probe_failure_count: 0,
             roundless_cycles: BTreeSet::new(),
             previous_cycles: BTreeMap::new(),
@@ -440,11 +449,21 @@ impl Recorder {
             let (cycle, failure_count) = (fetch.parts[0].key.cycle, fetch.parts[0].failure_count);
             // If each new cycle displaced the probed one, a fetch that takes longer than the period would never end.
             let is_known = self.has_known_round(cycle, report);
-            let is_probed = !is_known && *self.probed_cycle.get_or_insert(cycle) == cycle;
+            let is_paused = cycle < report.finished_cycle
+                && self.probe_pause_s.contains(&report.mesh_unix_s)
+                && self.reports.is_fetching();
+            if !is_known && !is_paused && self.probed_cycle.is_none() {
+                (self.probed_cycle, self.probe_start_s) = (Some(cycle), report.mesh_unix_s);
+            }
+            let is_probed = !is_known && self.probed_cycle == Some(cycle);
             self.poll_certificates((source, registry), report, fetch, is_known || is_probed)?;
             let has_failed = fetch.parts[0].failure_count > failure_count;
             self.probed_cycle.take_if(|probed| *probed == cycle && (is_known || fetch.verified.is_some()));
-            self.has_probe_failed |= is_probed && has_failed;
+            if is_probed && has_failed {
+                let (now_s, duration_s) = (report.mesh_unix_s, report.mesh_unix_s - self.probe_start_s);
+                self.has_probe_failed = true;
+                self.probe_pause_s = now_s..now_s + PROBE_PAUSE_FACTOR * duration_s;
+            }
             self.probe_failure_count = if self.latest_round.is_some() {
                 0
             } else {

@@ -28,6 +28,11 @@ impl ReportRecorder {
         self.fetch = None;
     }
 
+    /// Returns whether some replica is being read.
+    pub fn is_fetching(&self) -> bool {
+        self.fetch.as_ref().is_some_and(ReportFetch::is_active)
+    }
+
     /// Moves the reports that devices of `manifest` have signed to `writer`.
     fn verify_reports(&mut self, manifest: &Arc<LedgerManifest>, writer: &mut LedgerWriter) {
         self.unverified_reports.retain(|signed| {

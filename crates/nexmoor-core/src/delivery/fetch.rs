@@ -95,6 +95,11 @@ impl ReportFetch {
         !self.holders.is_empty() && self.holders.values().all(|holder| holder.checked_s >= Some(unix_s))
     }
 
+    /// Returns whether some holder is being read.
+    pub fn is_active(&self) -> bool {
+        self.holders.values().any(|holder| !matches!(holder.step, Step::Idle))
+    }
+
     /// Starts reading the holders that are due, the longest waiting first.
     fn start_holders(&mut self, unix_s: f64, interval_s: f64) {
         let (mut due, active): (Vec<_>, Vec<_>) =

@@ -109,3 +109,30 @@ fn a_recorder_that_falls_behind_bills_every_delivery_and_lists_its_gaps() {
         assert_eq!(rows.len() as u64 + gap_cycle_count, rows.last().unwrap().cycle - rows[0].cycle + 1);
     }
 }
+
+/// After the switch, no certificate shows that the 180 cycles before the mesh's start had no round, so each is probed.
+#[test]
+fn probes_for_cycles_of_a_former_manifest_do_not_starve_the_delivery_reports() {
+    let options = GenerateOptions {
+        cycle_count: 20,
+        cycle_duration_s: 30.0,
+        input_window_s: 3.0,
+        medium: Medium::Hopping,
+        ..GenerateOptions::new(Kind::Calm, 24, 1)
+    };
+    let deployment = generate_scenario(&options).unwrap().deployment;
+    let (mut simulation, file) = (start_simulation("direct", options), TemporaryLedger::new());
+    let mut recorder = file.create_recorder();
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 60.0);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 260.0);
+    for node in (0..24).map(NodeId) {
+        simulation.report_delivery(node, "outage", 1.0, DeliveryTime::Age(Duration::ZERO)).unwrap().unwrap();
+    }
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 380.0);
+    let interval_s = 1.0..simulation.get_unix_time().as_secs_f64();
+    let options = ExportOptions { interval_s, ..create_options(Grouping::Cycle, None) };
+    let report = export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
+    assert_eq!(report.volumes.delivered, 24.0);
+}
