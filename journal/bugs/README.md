@@ -401,7 +401,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
 - [probes_and_stand_ins_after_partition](rounds/probes_and_stand_ins_after_partition.md): Probes and stand-ins congested the round after a partition
 - [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
-- [proposer_spins_on_notices](rounds/proposer_spins_on_notices.md): A proposer that led two regions never returned to its driver
+- [proposer_spins_on_notices](rounds/proposer_spins_on_notices.md): A proposer that led two regions never returned to its driver (fixed; **open** is only the lack of a limit)
 - [rank_change_delays_reminder](rounds/rank_change_delays_reminder.md): A restart changed the ranks twice, which delayed the reminder of an endorsement
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
