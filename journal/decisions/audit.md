@@ -51,3 +51,39 @@ Not audited: wrong clocks, a new epoch, `input_replicas = 0`, and more lost disk
 
 After three of twelve disks are emptied, recovery takes 9 to 21 s in most runs, and 27 to 30 s in four of fourteen. In the one that was traced, the devices returned while the binding round iterated.
 Their inputs need a new basis, which waits for that iteration, and the iteration lacks them as hosts until it stalls 20 s later. Ending the wait at once would cost such a cycle its heads.
+
+## Claims, the ledger, allotments and shards
+
+A model tester that wrote none of the product listed the promises of the manual, and added the checks that the audit lacked. It then wrote the two fixes below, so it is not independent of those.
+
+| promise | check |
+| --- | --- |
+| A cycle is granted once, on its binding round, within the latest stored `max_m3` and the cycle. A retry never gets more. A refusal has a cause. A report is final. | `checks/claims.py` |
+| The binding answer states its `counted_input`, and whether it is outdated. | `checks/claims.py` |
+| The ledger verifies, has every offered round and share, and bills each report once. `unconfirmed` covers the rest. | `checks/billing.py` |
+| Each binding round charges a balance once, and the shares are optimal under the balances. | `checks/billing.py`, `solver.py` |
+| One command replaces each version, and a replayed one changes nothing. | `check_command_order` |
+
+They come with 20 further planted violations. A second harness with its own checker, which is not in this repository, adds withdrawals, overlapping faults and one-way cuts.
+Not checked: wrong clocks, epochs, upgrades, lost unsynced writes, transient aquifers, curtailment, resets of allotments, `released`, `max_input_age`, MQTT, and valves under corrupt firmware.
+
+All runs shared six overloaded cores. The table has those on the final commits.
+
+| harness | commit | agents | seed | faults | requests | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `valves` | 320e703d | 12 | 11 | 7 | 30,942 | none |
+| `shards` | 320e703d | 72 | 12 | 4 | 52,867 | none |
+| `firmware` | 320e703d | 24 | 13 | 4 | 23,404 | none |
+| `fleet`, with valves | 54abb745 | 21 | 1 | 1 | 23,106 | none |
+| second | 320e703d | 12 | 15 | 14 | 1,423 | none |
+| second, with shards | 320e703d | 40 | 16 | 17 | 3,132 | none |
+| second, with shards and regions | 320e703d | 120 | 14 | 11 | 12,242 | none |
+
+Fourteen runs on earlier commits had no wrong value and no lost acknowledged input either. They found this:
+
+| finding | status |
+| --- | --- |
+| A retry of a claim got 10.29 m³ after a reply of 7.31. A newer `max_m3` lowered only the reply. | Fixed: the lower grant is stored. |
+| After a fleet change, almost no delivery report reached the ledger. The recorder probed each cycle before the mesh's start at every holder, and the agent serves probes first. | Fixed: probes pause while reports are fetched. In the simulator, 0 of 24 reports were billed before, and all after. On 21 agents, the ledger was incomplete after 127 s before, and complete in 10 s after. |
+| With several regions at a period of 30 s, the recorder falls minutes behind the reports, also with that fix. In the mesh that was inspected, the replicas held a backlog. | Open. By estimate, the chunk rate is too low for that period. At 60 s and 300 s the ledger was complete. |
+| Four recoveries took 32 to 61 s: a corrupt proposer that sends late, a power loss at a switch, and two on 100 agents at a period of 60 s. In the longest, a stored input missed two rounds that listed its device as present. | Open, not traced further |
