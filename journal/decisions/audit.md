@@ -79,7 +79,7 @@ All runs shared six overloaded cores. The table has those on the final commits.
 | second, with shards | 320e703d | 40 | 16 | 17 | 3,132 | none |
 | second, with shards and regions | 320e703d | 120 | 14 | 11 | 12,242 | none |
 
-Fourteen runs on earlier commits had no wrong value and no lost acknowledged input either. They found this:
+Thirteen runs on earlier commits had no wrong value and no lost acknowledged input either. Of a fourteenth, with seven fleet changes, only the claims and the ledger were checked. They found this:
 
 | finding | status |
 | --- | --- |
