@@ -22,6 +22,18 @@ Alone, the dropping and the pause rescued 4 of 11. Of 48 new scripted runs with 
 
 **Cost.** Each timeout is 2.3 s longer on `wisun_fsk_50`, 0.7 s on `digimesh_900` and 0.1 s on `ieee802154_250`, so failover is slower there.
 
-**Later.** Where the rounds alone took most of the airtime budget, a fault could still start it. After the [reports of congestion](../../decisions/metastable-failures.md) and the shorter rounds, all 59 seeds of that case recover. `a_slow_radio_recovers_under_a_short_period` runs eight of them.
+**Later.** Where the rounds alone took most of the airtime budget, a fault could still start it. After the [reports of congestion](../../decisions/metastable-failures.md) and the shorter rounds, all 59 seeds of that case recover. `a_slow_radio_recovers_under_a_short_period` runs them.
 
 **Later.** Timeouts now [grow with the reported queues](../../decisions/metastable-failures.md), but the test above still finds a seed that stays saturated.
+
+**A backlog across cycles.** After other changes, seed 7 failed again. One relay with four branches held 41 to 67 kB, which it drained at 3 kB/s. The members behind it voted on requests of finished rounds, and fetched their operands into the same queue.
+A congested queue kept such messages for a round timeout, which on that radio exceeds half the period of 30 s. It now keeps them for half a period at most, but no less than a local timeout.
+
+| rule | failing seeds of 1 to 300 | 98th percentile of the fifth cycle's time |
+| --- | --- | --- |
+| before | 7, 163, 266 | 23 s |
+| A slow radio asks only the first signers, as a large mesh does. | 32, 105, 140 | 19 s |
+| **Half a period**, measured without the lower bound | 163, 266 | 21 s |
+
+The first idea halved the longest queue of 100 seeds, but failed as often: in seed 32 the leader's own queue held each round up for 20 s. The second addresses the traced cause, and its other two seeds are not traced.
+So about one seed in 150 still fails, and a change of any message can move such a seed among the test's 59.
