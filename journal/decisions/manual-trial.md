@@ -41,3 +41,8 @@ It also made ordinary mistakes on purpose, such as a wrong name, port or directo
 
 The hardest passages were paragraphs that chained four to eight exceptions, each with a pronoun for its subject. They became tables of case, effect and remedy, which are longer and keep the same facts.
 The changelog's upgrade steps were in eleven sections, some of whose steps had to precede the first. They are now one list in the order of execution.
+
+## A second tester
+
+After these corrections, another model tester with only the manual deployed 12 agents, wrote a valve client and a `Reducer`, and ran both. The export matched its clients' logs, and no sentence blocked it. It did not try the iterative trait, Python or systemd.
+Six passages slowed it or were wrong, five of them in the tutorial, and are corrected. The largest was that a `workflow.toml` with one stage replaces the whole built-in workflow, which only the reference said.
