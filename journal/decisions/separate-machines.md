@@ -51,3 +51,35 @@ The trial does not show how many of the lost writes were claims in flight.
 
 So warm cycles match within 13%. The first cycles are not comparable, which we had not expected: the simulator starts the log one round timeout before time 0, and the launcher only 10 s before.
 The launcher's first binding round is therefore the mesh's first round, and has to confirm every boot as well. At 1,000 devices that cycle took 52 s against 7 s. We left the launcher as it is, since a longer warm-up would only hide that case.
+
+## The repetition
+
+The same eight machines and questions, after the work on stragglers and recoveries.
+
+| fault | commit f66229a6: slowest of 1,000 devices | 3056bf26, with shorter outages |
+| --- | --- | --- |
+| none | 9.8 and 6.4 s | 10.1 and 6.8 s |
+| 6 machines lose power 3 s after the window's end | **91 had not settled when the cycle ended, 25 s after the restart** | 14.9 s |
+| all 8 lose power, in the window at first and in mid-round the second time | 17.0 s | 17.1 s |
+| 3 machines are cut off from 5 | 22.9 s | 4.6 s |
+| one machine is replaced by an empty one | 20.3 s | 23.6 s |
+
+In the first run, both checkers report one violation: only 879 of 980 devices had an input acknowledged in the cycle of the first fault. No answer was wrong.
+That outage lasted 43 s and left less than the promised 30 s of its cycle, so the run could not show whether the promise holds. The second run restarts the machines after 3 s, and has no violation. It does not show how a longer outage ends.
+
+The valve clients ran beside the first run, on 400 agents. Of 4,335 grants none was repeated, against 50,708 further claims, and none of 4,384 stored readings was lost. Two of their 13 cycles of 45 s fell into an outage and had no grant.
+
+| cycle of `valley`, 4,000 agents, seed 602 | agents ready up to 22 s late | agents ready in time | simulator |
+| --- | --- | --- | --- |
+| first | 28.2 s | 51.7 s, and 48 unsettled | 11.7 s |
+| second | 15.2 s | 20.4 s | 10.5 s |
+| third | 24.6 s | 30.8 s | 10.7 s |
+
+Neither run broke a safety rule. But the answer to the second question is now no: warm cycles took 1.4 to 2.9 times the simulator's, against 1.13 on the earlier seed and code.
+The cause is not traced. The candidates are this seed, the 500 processes that share 4 cores, the lock on their history, and a regression.
+
+### 1,000 processes on Wi-SUN
+
+On one machine, with the launcher's colliding medium and no processor profile, no device settled in two cycles of 60 s. The mesh's first round reached the devices only from 76 s on, when newer inputs had outdated it.
+With cycles of 110 s it arrived between 65 and 87 s, and the first binding round from 115 s on. In both runs the agents were ready only after time 0, so their handshakes, their boots and the first window coincided.
+The launcher's thread used a quarter of a core, so it was not saturated. The kernel dropped 0.8% of the datagrams at full socket buffers, which no MAC retry repairs. Neither is shown to be the cause.
