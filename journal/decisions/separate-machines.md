@@ -81,5 +81,6 @@ The cause is not traced. The candidates are this seed, the 500 processes that sh
 ### 1,000 processes on Wi-SUN
 
 On one machine, with the launcher's colliding medium and no processor profile, no device settled in two cycles of 60 s. The mesh's first round reached the devices only from 76 s on, when newer inputs had outdated it.
-With cycles of 110 s it arrived between 65 and 87 s, and the first binding round from 115 s on. In both runs the agents were ready only after time 0, so their handshakes, their boots and the first window coincided.
+With cycles of 110 s it arrived between 65 and 87 s, and the first binding round from 115 s on. The second cycle then took 14.8 s, as in the simulator, with no violation.
+In both runs the agents were ready only after time 0, so their handshakes, their boots and the first window coincided.
 The launcher's thread used a quarter of a core, so it was not saturated. The kernel dropped 0.8% of the datagrams at full socket buffers, which no MAC retry repairs. Neither is shown to be the cause.
