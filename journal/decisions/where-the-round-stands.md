@@ -56,10 +56,15 @@ The other cases have the first two seeds. Bold meets the target.
 | `field`; `dusk`; `rain`, 1,000 | 93%; 72%; 90% | **100%**; 95.6%; **100%** | 99%; 97%; 97% |
 | `streaming`, 1,000 | 65% | 51% and 100% | 99% |
 | after an `overload`, 1,000 | 25% | **100%** | 99% |
-| Jacobi, 1,000; on `ideal`, 4,000 | 53 to 54; 28 to 34 s | **39 and 56; 23 to 25 s** | 60; 30 s |
+| Jacobi, 1,000; on `ideal`, 4,000; five seeds | 53 to 54; 28 to 34 s | 38 to 66; 23 to 31 s | 60; 30 s |
+| Jacobi with a transient aquifer, 4,000; five seeds | 50 to 73 s | 35 to 55 s, then 32 to 35 s | 40 s |
+| `field`; `dusk` on `ideal`, 4,000; one seed | 98.0%; 99.3% | **99.2%; 99.9%** | 99%; 98% |
 | `valley`; `storm` on `ideal`, 4,000 | 15 to 18; 34 to 45 s | **11 to 12; 21 to 22 s** | 13; 25 s |
 | `valley`, 4,000, on `hopping`; at 50 kbit/s | 36 to 43; 40 to 42 s | 26.1 and 30.4; **30 s** | 30; 40 s |
 | `valley`, 1,000, on `shared` | 32 and 101 s | 26 and 51 s | 35 s |
+
+Both ordinary Jacobi cases met their targets on the first two seeds, and each missed on one of the next three, which ran on 3056bf26. So a bold figure of two seeds is weak evidence.
+The transient case also ran on that commit, with only the simulator's own checks.
 
 **Those five seeds of `valley` were lucky.** On a build of a few commits earlier, the first cycles of the seeds 41 to 54 took 24 to 29 s eleven times, and 31, 39 and 40 s otherwise. Five of the 14 exceeded 200 kB.
 The project's own generator gives 21 to 32 s on five seeds. So about one first cycle in five is still late.
