@@ -108,6 +108,8 @@ pub(super) struct Scheduler {
     state: State,
     /// The cycle in which a round of this proposer was decided, and could not bind that cycle.
     attempted_cycle: Option<u64>,
+    /// Whether a plan has outlasted its cycle since the latest decision.
+    has_overrun: bool,
     retry: Retry,
     /// When the budget is whole again.
     budget_end: Instant,
@@ -132,7 +134,7 @@ impl Scheduler {
         own_cycle: Option<Option<u64>>,
     ) {
         let plan = self.get_plan().cloned();
-        self.state = State::Idle;
+        (self.state, self.has_overrun) = (State::Idle, false);
         self.retry.handle_decision(environment, decided, plan.as_ref());
         let Some(plan) = plan else { return };
         self.spread_end = environment.now + environment.timing.get_local_timeout();
@@ -201,16 +203,19 @@ impl Scheduler {
     pub fn poll_plan(&mut self, environment: &mut Environment, context: &Context<'_>) -> Option<Plan> {
         let (now, position, timeout) =
             (environment.now, environment.get_cycle_position(), environment.timing.get_round_timeout());
-        // After a step of the mesh time, the planned cycle may lie in the future, or too far in the past to be bound.
-        let earliest_time = environment.get_mesh_time().saturating_sub(timeout * 2);
-        let bindable_cycles = environment.mesh.get_policy().locate_cycle(earliest_time).0..=position.cycle;
-        if let Some(Plan { cycle: Some(cycle), start, .. }) = self.get_plan()
-            && (!bindable_cycles.contains(cycle) || (*cycle != position.cycle && now >= *start + timeout))
+        // A later proposal would reach the valves after the end of the cycle.
+        let release_time =
+            (environment.timing.get_round_time() / 2).min((position.period - position.window) / 4);
+        let bindable_cycle =
+            Some(position.cycle).filter(|_| position.elapsed + release_time < position.period);
+        // If a round takes longer than a cycle, its second plan goes on without binding, so that inputs are still decided.
+        if let Some(&Plan { cycle: Some(cycle), start, .. }) = self.get_plan()
+            && Some(cycle) != bindable_cycle
+            && !(self.has_overrun && cycle <= position.cycle && now < start + timeout)
         {
-            self.state = State::Idle;
+            (self.state, self.has_overrun) = (State::Idle, cycle <= position.cycle);
         }
-        let unused_cycle =
-            Some(position.cycle).filter(|cycle| !context.previous.used_cycles.contains(*cycle));
+        let unused_cycle = bindable_cycle.filter(|cycle| !context.previous.used_cycles.contains(*cycle));
         let due_cycle = unused_cycle.and(environment.poll_due_cycle());
         let is_scheduled = unused_cycle.is_some()
             && unused_cycle != self.attempted_cycle
@@ -238,7 +243,8 @@ impl Scheduler {
                     State::Planned(Plan { is_scheduled, is_full_poll, cycle, start, retried_regions });
             }
         }
-        self.get_plan().cloned()
+        let plan = self.get_plan()?.clone();
+        Some(Plan { cycle: plan.cycle.filter(|cycle| Some(*cycle) == bindable_cycle), ..plan })
     }
 }
 
@@ -294,5 +300,13 @@ mod tests {
         let mut state = (Scheduler::default(), Environment::for_ring(7));
         assert_eq!(poll_plan_at(&mut state, 20, None, None).unwrap().cycle, Some(0));
         assert_eq!(poll_plan_at(&mut state, 3020, None, None).unwrap().cycle, Some(10));
+    }
+
+    #[test]
+    fn a_plan_that_outlasts_its_cycle_binds_the_next_one_and_then_none() {
+        let mut state = (Scheduler::default(), Environment::for_ring(7));
+        let cycles =
+            [299, 300, 599, 600].map(|time_s| Some(poll_plan_at(&mut state, time_s, None, None)?.cycle));
+        assert_eq!(cycles, [Some(Some(0)), None, Some(Some(1)), Some(None)]);
     }
 }

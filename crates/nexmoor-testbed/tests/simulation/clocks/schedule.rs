@@ -100,3 +100,24 @@ fn a_proposer_that_restarts_with_a_past_clock_does_not_delay_the_binding_round()
         assert!(actual_s < expected_s + 5.0, "restart at {restart_s} s: {actual_s} s against {expected_s} s");
     }
 }
+
+#[test]
+fn a_fleet_that_boots_at_the_end_of_a_cycle_binds_no_ended_cycle() {
+    let edges = (0..40).flat_map(|index| [1, 2].map(|step| (index, (index + step) % 40)));
+    let scenario = crate::support::create_scenario(40, edges).add_readings(0, |_| vec![1.0]);
+    for remaining_s in [0.5, 1.5, 2.5, 3.5] {
+        let mut simulation = start_settled_mesh(&scenario);
+        let nodes = super::list_devices(&simulation);
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes, 2.0 * PERIOD_S - remaining_s - 20.0);
+        let ended_cycle = Some(simulation.get_first_cycle() + 1);
+        let is_bound = |simulation: &Simulation| {
+            let mut agents = nodes.iter().filter_map(|node| simulation.get_agent(*node));
+            agents.any(|agent| agent.get_latest_binding_cycle() == ended_cycle)
+        };
+        simulation.run_until(2.0 * PERIOD_S);
+        let is_bound_late = !is_bound(&simulation) && simulation.wait_until(30.0, is_bound);
+        assert!(!is_bound_late, "remaining_s {remaining_s}");
+        simulation.run_until(2.0 * PERIOD_S + 35.0);
+        assert_eq!(list_unbound_devices(&simulation), [], "remaining_s {remaining_s}");
+    }
+}
