@@ -11,9 +11,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nexmoor_core::agent::{StartError, find_stored_version, should_resume_update};
+use nexmoor_core::command::Assignment;
 use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
 use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
-use nexmoor_core::manifest::{DecidedCouncil, DescentError, EpochRequired, SignedManifest};
+use nexmoor_core::manifest::{DecidedCouncil, DescentError, EpochRequired, SignedManifest, UnacceptedLosses};
 use nexmoor_core::stage::{Algorithm, Registry};
 use nexmoor_core::{Agent, AgentConfig, Instant, Manifest, Mesh};
 use tokio::sync::oneshot;
@@ -117,6 +118,11 @@ pub(crate) enum StoreError {
          signed that epoch, empty the data directory instead"
     )]
     ForgottenEpochInCopy(u32),
+    #[error(
+        "{0}. If the plan is from an older copy of the plan directory, save `GET /v1/archive/manifest` as manifest.bin \
+         there instead, and repeat the change from it"
+    )]
+    UnacceptedLosses(#[from] UnacceptedLosses),
     #[error(transparent)]
     NotReady(#[from] ReadinessError),
     #[error(transparent)]
@@ -146,13 +152,27 @@ struct SubmissionCheck {
 }
 
 impl SubmissionCheck {
-    fn check_mesh(self, mesh: &Mesh, newest: &Mesh) -> Result<(), StoreError> {
-        match mesh.get_manifest().check_history(newest.get_manifest()) {
+    /// `certified` is the latest manifest that a quorum has run, as far as this device knows.
+    fn check_mesh(self, mesh: &Mesh, newest: &Mesh, certified: Option<&Manifest>) -> Result<(), StoreError> {
+        let ancestor = match mesh.get_manifest().check_history(newest.get_manifest()) {
+            Ok(()) => Some(newest.get_manifest()),
             Err(error) if !self.may_be_stray => return Err(error.into()),
             Err(error) if self.schedule.is_some() && !self.has_conflict => {
                 return Err(StoreError::DivergedFromUndecided(error));
             }
-            _ => {}
+            Err(_) => None,
+        };
+        let values = self.commands.iter().flat_map(|status| {
+            let decided = status.values.iter().flat_map(|value| &value.assignment);
+            decided.chain(status.pending.iter().map(|command| &command.assignment))
+        });
+        let suspended_names = Vec::from_iter(values.flat_map(|assignment| match assignment {
+            Assignment::Suspension(names) => names.clone(),
+            Assignment::Parameter(..) => Vec::new(),
+        }));
+        // A repeated submission has passed before.
+        for earlier in certified.into_iter().chain(ancestor).filter(|_| self.commands.is_some()) {
+            mesh.get_manifest().check_losses(earlier, &suspended_names)?;
         }
         let restored = mesh.get_manifest().list_restored_devices(newest.get_manifest());
         let omitted = mesh.get_manifest().list_omitted_devices(newest.get_manifest());
@@ -441,11 +461,10 @@ impl Fleet {
             if checks_replicas && planned.get_generation() == current.get_generation() {
                 planned.check_acknowledgment_rule(current)?;
             }
-            if let Some(certified) = certified {
-                let earlier = certified.to_manifest().map_err(ServerError::from)?;
-                manifest.mesh.get_manifest().check_history(&earlier)?;
-            }
-            check.map(|check| check.check_mesh(&manifest.mesh, &newest)).transpose()?;
+            let certified =
+                certified.map(|signed| signed.to_manifest()).transpose().map_err(ServerError::from)?;
+            certified.as_ref().map(|earlier| planned.check_history(earlier)).transpose()?;
+            check.map(|check| check.check_mesh(&manifest.mesh, &newest, certified.as_ref())).transpose()?;
             check_cycle(manifest.mesh.get_manifest(), running.get_manifest(), cycle)?;
             bound_address.map(|bound| check_address(&manifest.mesh, &running, &key, bound)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Link, Manifest, Radio, Setting, Workflow};
@@ -77,6 +78,14 @@ pub struct Deployment {
     pub avoided: Vec<String>,
     /// Whether the plan may refuse inputs that the previous plan of an existing mesh accepts.
     pub may_drop_inputs: bool,
+    /// The names of the other [losses](nexmoor_core::manifest::Loss) that the operator accepts.
+    pub accepted_losses: Vec<String>,
+    /// The manifest that the mesh runs, if the previous plan never took effect. The losses are those since that manifest.
+    pub running_manifest: Option<Manifest>,
+    /// The time of the plan, at which the initial values of a stage that begins its state are current.
+    pub unix_time: Option<Duration>,
+    /// The `--set` options that the manifest records.
+    pub recorded_overrides: BTreeMap<String, String>,
     /// It applies if the plan changes the schedule of an existing mesh.
     pub schedule_change: ScheduleChange,
 }
@@ -100,6 +109,10 @@ impl Deployment {
             new_epoch,
             avoided: Vec::new(),
             may_drop_inputs: false,
+            accepted_losses: Vec::new(),
+            running_manifest: None,
+            unix_time: None,
+            recorded_overrides: BTreeMap::new(),
             schedule_change: ScheduleChange::default(),
         }
     }
@@ -203,6 +216,10 @@ impl Deployment {
             new_epoch: None,
             avoided: Vec::new(),
             may_drop_inputs: false,
+            accepted_losses: Vec::new(),
+            running_manifest: None,
+            unix_time: None,
+            recorded_overrides: BTreeMap::new(),
             schedule_change: ScheduleChange::default(),
         };
         Ok((deployment, derived_file))

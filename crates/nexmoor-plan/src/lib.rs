@@ -9,7 +9,6 @@ mod error;
 pub mod files;
 mod graph;
 mod group_name;
-mod input_changes;
 mod keys;
 mod layout;
 mod lineage;
@@ -28,8 +27,8 @@ pub use lineage::NewEpoch;
 pub use plan::{Plan, build_plan};
 pub use radio::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES, RadioSettings, get_radio_profile};
 pub use report::{
-    CutVertex, DEFAULT_SUGGESTION_COUNT, DeviceBudget, Prediction, Report, ResourceUse, StageReport,
-    SuggestedLink, format_list,
+    AllotmentReport, CutVertex, DEFAULT_SUGGESTION_COUNT, DeviceBudget, Prediction, Report, ResourceUse,
+    StageReport, SuggestedLink, format_list,
 };
 pub use schedule::{DEFAULT_SCHEDULE_DELAY, ScheduleChange};
 pub use workflow::{

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory};
+use nexmoor_core::manifest::{Ancestry, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory};
 use nexmoor_core::wire::{NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
@@ -85,6 +85,7 @@ pub(crate) fn build_lineage(
         trusted_digests,
         placement_version: Lineage::PLACEMENT_VERSION,
         replaced_keys: list_replaced_keys(previous, manifest),
+        ancestry: Ancestry::from_predecessor(previous, manifest),
         ..Lineage::default()
     };
     let key_history =
@@ -125,16 +126,16 @@ pub(crate) fn list_forgotten_devices(manifest: &Manifest, running: &Manifest) ->
         .collect()
 }
 
-/// Returns [`Lineage::replaced_keys`]. It includes those of `previous`, which may never have run.
+/// Returns [`Lineage::replaced_keys`]. It includes the keys that `previous` has replaced or retired, since that may
+/// never have run.
 fn list_replaced_keys(previous: &Manifest, manifest: &Manifest) -> Vec<(KeyPrefix, NodeId)> {
-    let names = manifest.devices.iter().map(|device| &device.name);
+    let names = manifest.devices.iter().map(|device| device.name.as_str());
     let nodes_by_name: BTreeMap<_, _> = names.zip((0..).map(NodeId)).collect();
-    let previous_keys = previous.devices.iter().map(|device| device.get_key_prefix()).zip((0..).map(NodeId));
-    let convert_entry = |(key, previous_node): (KeyPrefix, NodeId)| {
-        let node = *nodes_by_name.get(&previous.devices[previous_node.to_index()].name)?;
+    let convert_entry = |(key, name, _): (KeyPrefix, String, u32)| {
+        let node = *nodes_by_name.get(name.as_str())?;
         (manifest.devices[node.to_index()].get_key_prefix() != key).then_some((key, node))
     };
-    previous.lineage.replaced_keys.iter().copied().chain(previous_keys).filter_map(convert_entry).collect()
+    previous.list_device_keys().into_iter().filter_map(convert_entry).collect()
 }
 
 /// Returns the lineage of `manifest`, which has its final zones. It avoids the `unavailable` devices if the committees

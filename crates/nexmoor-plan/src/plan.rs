@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use nexmoor_core::crypto::{DeviceKeys, SigningKey};
-use nexmoor_core::manifest::{Device, Lineage, MAX_CHUNK_BYTES, SignedManifest, StageSpec, Zone};
+use nexmoor_core::manifest::{Device, Lineage, Loss, MAX_CHUNK_BYTES, SignedManifest, Zone};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError, StageCost};
 use nexmoor_core::wire::{Certificate, Signatures, Statement, VoteKey};
 use nexmoor_core::{Manifest, Mesh, NodeId};
@@ -83,11 +83,15 @@ pub fn build_plan(
     let mut manifest = build_manifest(deployment, &keys);
     if let KeySource::Previous { manifest: previous, .. } = key_source {
         manifest = index_manifest(manifest)?.into_manifest();
-        crate::input_changes::check_input_changes(previous, &manifest, deployment.may_drop_inputs)?;
+        manifest.check_acknowledgment_rule(previous).map_err(|error| PlanError::new(error.to_string()))?;
         deployment.schedule_change.continue_schedule(previous, &mut manifest);
         manifest.lineage =
             build_lineage(previous, &manifest, deployment.new_epoch.as_ref(), &deployment.avoided)?;
+        let names = deployment.may_drop_inputs.then(|| Loss::INPUTS.into()).into_iter();
+        let names = names.chain(deployment.accepted_losses.iter().cloned());
+        manifest.lineage.ancestry.accept_losses(names, manifest.version);
     }
+    manifest.lineage.ancestry.overrides = deployment.recorded_overrides.clone();
     // Indexing a manifest with one zone validates the links and the policy, on which the layout relies.
     let mesh = index_manifest(manifest)?;
     deployment.check_links()?;
@@ -113,18 +117,20 @@ pub fn build_plan(
     }
     let mut mesh = index_manifest(manifest)?;
     let mut stages = registry.build_stages(&mesh).map_err(locate)?;
-    let histories =
-        state::list_histories(&mesh, &stages, key_source.get_previous_manifest()).map_err(locate)?;
-    if !histories.is_empty() {
+    let previous = key_source.get_previous_manifest();
+    let histories = state::list_histories(&mesh, &stages, previous, deployment.unix_time).map_err(locate)?;
+    if !histories.is_empty() || previous.is_some_and(|previous| previous.workflow.has_state()) {
         let mut manifest = mesh.into_manifest();
-        for (index, history) in histories {
-            stage_notes[index].push(state::describe_history(history, manifest.version));
-            manifest.workflow.stages[index]
-                .settings
-                .insert(StageSpec::STATE_HISTORY_KEY.into(), history.into());
-        }
+        state::record_histories(&mut manifest, &histories, previous);
         mesh = index_manifest(manifest)?;
         stages = registry.build_stages(&mesh).map_err(locate)?;
+    }
+    let (manifest, running) = (mesh.get_manifest(), deployment.running_manifest.as_ref().or(previous));
+    if let Some(running) = running {
+        manifest.check_losses(running, &[]).map_err(|error| PlanError::new(error.to_string()))?;
+    }
+    for (spec, notes) in manifest.workflow.stages.iter().zip(&mut stage_notes) {
+        notes.extend(state::describe_state(manifest, spec, running));
     }
     let mesh = Arc::new(mesh);
     summary_size::check_summary_size(&mesh, &stages)?;

@@ -143,6 +143,7 @@ impl From<StoreError> for ApiError {
             | StoreError::ForgottenEpoch(_)
             | StoreError::ForgottenEpochInCopy(_)
             | StoreError::Refused(UpdateError::Descent(_)) => (StatusCode::CONFLICT, "diverged_plan"),
+            StoreError::UnacceptedLosses(_) => (StatusCode::CONFLICT, "unaccepted_loss"),
             StoreError::EpochRequired(_) => (StatusCode::CONFLICT, "epoch_required"),
             StoreError::InheritedEpoch(_) => (StatusCode::CONFLICT, "inherited_epoch"),
             StoreError::RestoredDevices(..) | StoreError::OmittedDevices(..) => {

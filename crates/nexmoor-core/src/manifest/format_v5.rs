@@ -58,8 +58,7 @@ impl FieldsV5 {
 }
 
 impl Manifest {
-    /// Returns the digest to which stored states and certificates are bound.
-    pub fn compute_digest(&self) -> Digest {
+    pub(super) fn compute_digest_v5(&self) -> Digest {
         match FieldsV5::from_manifest(self) {
             fields if fields == FieldsV5::default() => self.compute_digest_v4(),
             fields => Digest::compute(

@@ -40,17 +40,11 @@ pub enum DescentError {
     )]
     OtherOperatorKey(u32),
     #[error(
-        "the manifest was planned from a copy that lacks a parameter, or the limits of one, of version {0}, so it could \
-         drop an acknowledged value; save `GET /v1/archive/manifest` of a running agent as manifest.bin in the plan \
-         directory, and repeat the change from it"
+        "the manifest does not descend from version {0}, since it was planned from an older copy of the plan directory; save \
+         `GET /v1/archive/manifest` of an agent that runs version {0} as manifest.bin in the plan directory, bring the \
+         input files up to date, and repeat the change from it"
     )]
-    ForgottenParameter(u32),
-    #[error(
-        "the manifest was planned from a copy whose history differs from version {0} in its {1}, so it could bind a \
-         cycle twice or settle on outdated values; save `GET /v1/archive/manifest` of an agent that runs version {0} as \
-         manifest.bin in the plan directory, and repeat the change from it"
-    )]
-    ReusedVersion(u32, &'static str),
+    NoDescendant(u32),
 }
 
 impl KeyHistory {
@@ -97,8 +91,8 @@ impl Manifest {
             || self.compute_state_id() == id
     }
 
-    /// Checks that this manifest may follow `earlier`. One of a later operator key always may, since a thief may have
-    /// signed `earlier`.
+    /// Checks that this manifest keeps the revocations of `earlier`, which need not have run. One of a later operator key
+    /// always passes, since a thief may have signed `earlier`.
     pub fn check_descent(&self, earlier: &Self) -> Result<(), DescentError> {
         if self.get_generation() > earlier.get_generation() {
             Ok(())
@@ -106,41 +100,37 @@ impl Manifest {
             Err(DescentError::OtherOperatorKey(earlier.version))
         } else if !self.descends_from(earlier) {
             Err(DescentError::Diverged { version: self.version, known_version: earlier.version })
-        } else if self.omits_restriction(earlier) {
-            Err(DescentError::ForgottenParameter(earlier.version))
         } else {
             Ok(())
         }
     }
 
-    /// Checks that what this manifest states about the version of `earlier` is true of `earlier`. A log migration reads each
-    /// earlier log by its version alone, for which an older copy of the plan directory may have planned another manifest.
+    /// Checks that this manifest was planned from `earlier`, which the mesh has run. A log migration reads each earlier log
+    /// by its version alone, for which an older copy of the plan directory may have planned another manifest.
     ///
-    /// Every descendant passes. So does a manifest of a later operator key, whose rotation has read the running one.
+    /// A manifest of a later operator key always passes, since a thief may have signed `earlier`.
     pub fn check_history(&self, earlier: &Self) -> Result<(), DescentError> {
+        let is_valid = self.get_generation() > earlier.get_generation()
+            || self.version <= earlier.version
+            || self.find_ancestor(earlier).unwrap_or_else(|| !self.contradicts_unlisted_ancestor(earlier));
+        is_valid.then_some(()).ok_or(DescentError::NoDescendant(earlier.version))
+    }
+
+    /// Returns whether this manifest states something false about the version of `earlier`. That is all that can be checked
+    /// across a plan of format 5 or earlier, which lists no ancestors.
+    fn contradicts_unlisted_ancestor(&self, earlier: &Self) -> bool {
         let (own, other, version) = (&self.lineage, &earlier.lineage, earlier.version);
-        if self.get_generation() > earlier.get_generation()
-            || self.version <= version
-            || !(1..=version).contains(&own.key_history.first_version)
-        {
-            return Ok(());
-        }
         let is_stale = |own_version: u32, other_version: u32| {
             (1..=version).contains(&own_version) && own_version != other_version
         };
-        let difference = if is_stale(self.get_epoch_version(), earlier.get_epoch_version()) {
-            "epoch"
-        } else if is_stale(
-            own.parameter_history.get_drop_version(),
-            other.parameter_history.get_drop_version(),
-        ) {
-            "use of --drop-parameters"
-        } else if !self.workflow.policy.follows_schedule(&earlier.workflow.policy, version) {
-            "schedule"
-        } else {
-            return Ok(());
-        };
-        Err(DescentError::ReusedVersion(version, difference))
+        (1..=version).contains(&own.key_history.first_version)
+            && (is_stale(self.get_epoch_version(), earlier.get_epoch_version())
+                || is_stale(
+                    own.parameter_history.get_drop_version(),
+                    other.parameter_history.get_drop_version(),
+                )
+                || !self.workflow.policy.follows_schedule(&earlier.workflow.policy, version)
+                || self.omits_restriction(earlier))
     }
 
     /// Returns whether this manifest of a later operator key does not know of a device that an epoch of `running` has declared

@@ -6,7 +6,7 @@ use core::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{KeyHistory, KeyPrefix, Manifest, ParameterHistory, Policy};
+use super::{Ancestry, KeyHistory, KeyPrefix, Manifest, ParameterHistory, Policy};
 use crate::crypto::Digest;
 use crate::time::Duration;
 use crate::wire::{FormerCommittee, NodeSet, UsedCycles};
@@ -94,6 +94,9 @@ pub struct Lineage {
     /// Each former key of a replaced device, with the device that now has its name and inherits its suspension.
     #[serde(skip)]
     pub replaced_keys: Vec<(KeyPrefix, NodeId)>,
+    /// The manifests from which this one was planned.
+    #[serde(skip)]
+    pub ancestry: Ancestry,
 }
 
 impl Lineage {

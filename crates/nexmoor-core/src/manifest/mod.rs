@@ -3,6 +3,8 @@
 mod acknowledgment_rule;
 mod aggregation_keys;
 pub(crate) mod alternates;
+mod ancestry;
+mod comparison;
 mod configuration;
 mod configuration_change;
 mod delegation;
@@ -12,6 +14,7 @@ mod format_v1;
 mod format_v3;
 mod format_v4;
 mod format_v5;
+mod format_v6;
 mod key_history;
 mod lineage;
 mod mesh;
@@ -35,6 +38,8 @@ use serde::{Deserialize, Serialize};
 pub use self::acknowledgment_rule::ReplicaChangeError;
 pub use self::aggregation_keys::IssuedKey;
 pub use self::alternates::{Alternates, Center, MAX_ALTERNATE_CENTER_COUNT, Placement, Relocation};
+pub use self::ancestry::Ancestry;
+pub use self::comparison::{GroupLimit, Loss, UnacceptedLosses, list_allotments};
 pub use self::configuration::{Committee, Configuration, Sites};
 pub use self::configuration_change::ConfigurationChange;
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
@@ -61,7 +66,7 @@ use crate::crypto::PublicKey;
 use crate::{NodeId, ZoneId};
 
 /// The format in which manifests are written. Every earlier format is still read.
-pub const MANIFEST_FORMAT_VERSION: u8 = 5;
+pub const MANIFEST_FORMAT_VERSION: u8 = 6;
 /// The largest number of links of one device, standby links included.
 pub const MAX_NEIGHBOR_COUNT: usize = 16;
 /// The largest length of [`Zone::site`], and the largest [`Policy::witness_count`].

@@ -81,11 +81,10 @@ impl Manifest {
     }
 
     /// Returns whether this manifest removes or narrows a parameter of `earlier` without recording it, so that its planner
-    /// cannot have known `earlier`. The manifests of release 0.3.0 record nothing.
+    /// cannot have known `earlier`.
     pub(super) fn omits_restriction(&self, earlier: &Self) -> bool {
         let history = &self.lineage.parameter_history;
-        (1..=earlier.version).contains(&self.lineage.key_history.first_version)
-            && (self.list_restricted_parameters(earlier))
-                .any(|name| !history.has_changed_since(Some(name), earlier.version))
+        (self.list_restricted_parameters(earlier))
+            .any(|name| !history.has_changed_since(Some(name), earlier.version))
     }
 }

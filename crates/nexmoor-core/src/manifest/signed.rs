@@ -14,6 +14,7 @@ use super::format_v1::ManifestV1;
 use super::format_v3::FieldsV3;
 use super::format_v4::FieldsV4;
 use super::format_v5::FieldsV5;
+use super::format_v6::FieldsV6;
 use super::{Link, MANIFEST_FORMAT_VERSION, Manifest, ManifestError, OperatorCertificate};
 use crate::NodeId;
 use crate::crypto::{
@@ -87,7 +88,7 @@ impl ManifestHeader {
                         epoch_version: 0,
                     },
                 ),
-                4 | MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
+                4..=MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
                 format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
             };
         let header = header.map_err(|_| ManifestError::Malformed)?;
@@ -217,6 +218,7 @@ impl SignedManifest {
             FieldsV3::from_manifest(manifest),
             FieldsV4::from_manifest(manifest),
             FieldsV5::from_manifest(manifest),
+            FieldsV6::from_manifest(manifest),
         ));
         let (mut rest, mut level) = (&content[..], Vec::new());
         while !rest.is_empty() {
@@ -294,12 +296,18 @@ impl SignedManifest {
                     (fields_v4.apply_fields(fields_v3.apply_fields(manifest)), ends, qualities)
                 },
             ),
-            MANIFEST_FORMAT_VERSION => decode_value::<(Content, FieldsV3, FieldsV4, FieldsV5)>(
+            5 => decode_value::<(Content, FieldsV3, FieldsV4, FieldsV5)>(&parts.concat()).map(
+                |((manifest, ends, qualities), fields_v3, fields_v4, fields_v5)| {
+                    let manifest = fields_v4.apply_fields(fields_v3.apply_fields(manifest));
+                    (fields_v5.apply_fields(manifest), ends, qualities)
+                },
+            ),
+            MANIFEST_FORMAT_VERSION => decode_value::<(Content, FieldsV3, FieldsV4, FieldsV5, FieldsV6)>(
                 &parts.concat(),
             )
-            .map(|((manifest, ends, qualities), fields_v3, fields_v4, fields_v5)| {
+            .map(|((manifest, ends, qualities), fields_v3, fields_v4, fields_v5, fields_v6)| {
                 let manifest = fields_v4.apply_fields(fields_v3.apply_fields(manifest));
-                (fields_v5.apply_fields(manifest), ends, qualities)
+                (fields_v6.apply_fields(fields_v5.apply_fields(manifest)), ends, qualities)
             }),
             format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
         };

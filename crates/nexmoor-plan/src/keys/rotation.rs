@@ -4,7 +4,9 @@ use std::time::SystemTime;
 
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
+use nexmoor_core::manifest::{
+    OperatorCertificate, SignedManifest, StageSpec, StateHistory, VERSIONS_PER_GENERATION,
+};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key, issue_aggregation_keys};
 use crate::lineage::{build_available_lineage, list_forgotten_devices};
@@ -24,6 +26,8 @@ pub struct RunningState {
     pub unconfirmed_manifest: Option<Manifest>,
     /// The names of the devices that are down.
     pub unavailable: Vec<String>,
+    /// The names of the [losses](nexmoor_core::manifest::Loss) since `manifest` that the operator accepts.
+    pub accepted_losses: Vec<String>,
 }
 
 /// The result of a key rotation.
@@ -71,6 +75,15 @@ pub fn rotate_operator_key(
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let times = [unix_time, unix_time + DEFAULT_SCHEDULE_DELAY];
         manifest.workflow.policy.take_over_schedule(&workflow.policy, manifest.version, times);
+    }
+    // The versions of `previous` say nothing about the layout under a manifest of another copy, so each element moves by its key.
+    if !running.is_ancestor && running.manifest.as_ref() != Some(previous) {
+        for spec in &mut manifest.workflow.stages {
+            if let Some(history) = spec.find_state_history() {
+                let history = StateHistory { layout_manifest: manifest.version, ..history };
+                spec.settings.insert(StageSpec::STATE_HISTORY_KEY.into(), history.into());
+            }
+        }
     }
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
@@ -140,6 +153,17 @@ fn issue_daily_key(
         manifest.lineage.parameter_history.drop_values(manifest.version);
     }
     manifest.delegation.retained_signatures.clear();
+    manifest.lineage.ancestry.accept_losses(running.accepted_losses.iter().cloned(), manifest.version);
+    // An agent refuses any other rotation from an older copy, with a remedy that loses nothing.
+    if let Some(running) = running.manifest.as_ref().filter(|_| new_epoch.is_some()) {
+        manifest.check_losses(running, &[]).map_err(|error| {
+            PlanError::new(format!(
+                "{error}. If you have signed version {} yourself, save `GET /v1/archive/manifest` as manifest.bin in the \
+                 plan directory instead, and rotate again",
+                running.version
+            ))
+        })?;
+    }
     let signed_manifest = sign_manifest(&manifest, operator_key)?;
     Ok(Rotation { signed_manifest, issued_keys: vec![(KeyRole::Daily, daily_key)] })
 }

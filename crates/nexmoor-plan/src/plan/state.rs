@@ -1,7 +1,8 @@
 //! Decides for each stage with stored state whether a plan continues that state, or begins with the initial values.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::feedback::compute_layout_hash;
@@ -34,8 +35,10 @@ pub(super) fn list_histories(
     mesh: &Mesh,
     stages: &[Arc<dyn Algorithm>],
     previous: Option<&Manifest>,
+    unix_time: Option<Duration>,
 ) -> Result<Vec<(usize, StateHistory)>, SettingError> {
     let (Manifest { workflow, version, .. }, mut histories) = (mesh.get_manifest(), Vec::new());
+    let earlier_histories = previous.map(map_histories).unwrap_or_default();
     for (index, (spec, algorithm)) in workflow.stages.iter().zip(stages).enumerate() {
         if spec.settings.contains_key(StageSpec::STATE_HISTORY_KEY) {
             return Err(SettingError::new(
@@ -55,17 +58,20 @@ pub(super) fn list_histories(
         }
         let (state_version, layout_hash) =
             (state_version.unwrap_or(0), compute_layout_hash(mesh, (spec, &**algorithm))?);
-        let mut earlier = previous.iter().flat_map(|previous| &previous.workflow.stages);
-        let continued = (earlier
-            .find(|stage| (&stage.name, &stage.processor) == (&spec.name, &spec.processor)))
-        .and_then(StageSpec::find_state_history)
-        .filter(|history| history.state_version >= state_version);
-        let new =
-            StateHistory { first_manifest: *version, state_version, layout_manifest: *version, layout_hash };
+        let earlier = earlier_histories.get(&(spec.name.clone(), spec.get_state_kind())).copied();
+        let new = StateHistory {
+            first_manifest: *version,
+            first_time_s: unix_time.map(|time| time.as_secs()),
+            original_manifest: earlier.map_or(*version, |history| history.original_manifest),
+            state_version,
+            layout_manifest: *version,
+            layout_hash,
+        };
+        let is_stored = previous.is_some_and(|previous| find_same_stage(previous, spec).is_some());
         histories.push((
             index,
-            match continued {
-                Some(history) if history.layout_hash == layout_hash => history,
+            match earlier.filter(|history| history.state_version >= state_version) {
+                Some(history) if is_stored && history.layout_hash == layout_hash => history,
                 Some(history) => StateHistory { layout_manifest: *version, layout_hash, ..history },
                 None => new,
             },
@@ -74,13 +80,56 @@ pub(super) fn list_histories(
     Ok(histories)
 }
 
-/// Returns the report's line for a stage of the manifest with `version`.
-pub(super) fn describe_history(history: StateHistory, version: u32) -> String {
-    match history.first_manifest {
-        first if first == version => "state: begins with the initial values".into(),
-        first => format!(
-            "state: continues from manifest {first}; to begin with the initial values, set state_version = {}",
-            u64::from(history.state_version) + 1
-        ),
+/// Returns the stage of `manifest` that stores a state of the same name and kind as `spec`.
+fn find_same_stage<'a>(manifest: &'a Manifest, spec: &StageSpec) -> Option<&'a StageSpec> {
+    let stage = &manifest.workflow.stages[manifest.workflow.find_stage_index(&spec.name)?];
+    (stage.find_state_history().is_some() && stage.get_state_kind() == spec.get_state_kind()).then_some(stage)
+}
+
+/// Returns the history of every state that a mesh may hold under `manifest` or one of its ancestors, by name and kind.
+fn map_histories(manifest: &Manifest) -> BTreeMap<(String, String), StateHistory> {
+    let mut histories = manifest.lineage.ancestry.ended_states.clone();
+    histories.extend(manifest.workflow.list_state_histories().map(|(index, history)| {
+        let spec = &manifest.workflow.stages[index];
+        ((spec.name.clone(), spec.get_state_kind()), history)
+    }));
+    histories
+}
+
+/// Writes the result of [`list_histories`] into `manifest`. It also keeps the histories of the states that `manifest` ends,
+/// so that a later plan can continue them if the mesh never runs this one.
+pub(super) fn record_histories(
+    manifest: &mut Manifest,
+    histories: &[(usize, StateHistory)],
+    previous: Option<&Manifest>,
+) {
+    let mut ended_states = previous.map(map_histories).unwrap_or_default();
+    for (index, history) in histories {
+        let spec = &mut manifest.workflow.stages[*index];
+        spec.settings.insert(StageSpec::STATE_HISTORY_KEY.into(), (*history).into());
+        ended_states.remove(&(spec.name.clone(), spec.get_state_kind()));
     }
+    manifest.lineage.ancestry.ended_states = ended_states;
+}
+
+/// Returns the report's line for the stage `spec` of `manifest`, if it has stored state. The line is true whether the mesh
+/// runs `previous` or one of its ancestors.
+pub(super) fn describe_state(
+    manifest: &Manifest,
+    spec: &StageSpec,
+    previous: Option<&Manifest>,
+) -> Option<String> {
+    let (history, oldest_version) = (spec.find_state_history()?, spec.find_oldest_continued_manifest()?);
+    let Some(previous) = previous.filter(|_| history.first_manifest < manifest.version) else {
+        return Some("state: begins with the initial values".into());
+    };
+    let condition = match find_same_stage(previous, spec) {
+        None => format!(", unless the mesh runs a plan without it, such as version {}", previous.version),
+        Some(_) if oldest_version > 1 => ", unless the mesh still runs an earlier one".into(),
+        Some(_) => String::new(),
+    };
+    Some(format!(
+        "state: continues from manifest {oldest_version}{condition}; to begin with the initial values, set state_version = {}",
+        u64::from(history.state_version) + 1
+    ))
 }

@@ -1,5 +1,6 @@
 //! What an operator should know about a plan: weak spots, predicted cost, and the links that would help most.
 
+mod allotments;
 mod blocks;
 mod budget;
 mod committees;
@@ -12,6 +13,7 @@ use nexmoor_core::NodeId;
 use nexmoor_core::robustness::find_robust_nodes;
 use serde::Serialize;
 
+pub use self::allotments::AllotmentReport;
 use self::blocks::Blocks;
 pub use self::budget::{DeviceBudget, ResourceUse};
 pub use self::committees::CommitteeReport;

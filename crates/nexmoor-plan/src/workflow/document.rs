@@ -19,6 +19,8 @@ use crate::{LayoutSettings, PlanError, RadioSettings};
 
 /// The stage that a caps file with allotments adds.
 pub(crate) const BALANCE_STAGE: &str = "balance";
+/// Marks a setting of an allocation that a `--set` option has meant for such a stage.
+pub(crate) const BALANCE_OVERRIDE_PREFIX: &str = "--set ";
 
 /// A setting whose value is the content of a file.
 #[derive(Deserialize)]
@@ -194,9 +196,9 @@ fn apply_override(
             allocation = Some(stage);
         }
     }
-    // The caps file adds that stage later, with the allocation's settings of this group.
-    if let Some(stage) = allocation.filter(|_| stage_name == BALANCE_STAGE) {
-        stage.insert(key.into(), value);
+    // A caps file adds that stage later.
+    if let Some(stage) = allocation.filter(|_| stage_name.ends_with(BALANCE_STAGE)) {
+        stage.insert(format!("{BALANCE_OVERRIDE_PREFIX}{key}"), value);
         return Ok(());
     }
     Err(PlanError::new(format!(

@@ -12,7 +12,7 @@ use nexmoor_core::manifest::{Setting, SparseMatrix, Workflow};
 
 pub(crate) use self::builder::check_parameter_names;
 pub use self::builder::{StageBuilder, WorkflowBuilder, WorkflowError};
-pub(crate) use self::document::{BALANCE_STAGE, FileReference, parse_document};
+pub(crate) use self::document::{BALANCE_OVERRIDE_PREFIX, BALANCE_STAGE, FileReference, parse_document};
 pub use self::lines::WorkflowLines;
 pub use self::options::parse_duration;
 pub use self::system::DerivedFile;

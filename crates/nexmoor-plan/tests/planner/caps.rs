@@ -1,7 +1,7 @@
 //! caps.csv, and the parameters and groups that it defines.
 
 use nexmoor_core::manifest::Setting;
-use nexmoor_plan::{Deployment, KeySource, PlanError, build_plan};
+use nexmoor_plan::{Deployment, PlanError};
 
 use crate::{assert_error, read_files, write_files};
 
@@ -131,59 +131,6 @@ fn a_file_is_read_in_any_letter_case_and_a_similar_name_is_refused() {
     .unwrap();
     assert_eq!(deployment.workflow.policy.period.as_secs(), 60);
     assert!(deployment.workflow.stages[2].settings.contains_key("wells"));
-}
-
-#[test]
-fn a_respelled_group_needs_a_parameter_name() {
-    let read_successor = |farm: &str, parameter: &str, previous| {
-        let directory = write_files(&[
-            ("nodes.csv", &format!("node_id,farm\na,{farm}\nb,{farm}\nc,Ford\n")),
-            ("links.csv", "node_a,node_b\na,b\nb,c\n"),
-            ("workflow.toml", STAGE),
-            (
-                "caps.csv",
-                &format!("group_by,group,cap_m3,parameter\nfarm,{farm},9,{parameter}\nfarm,Ford,none,\n"),
-            ),
-        ]);
-        Deployment::read_successor(directory.path(), &[], &Default::default(), previous)
-            .map(|result| result.0)
-    };
-    let mut deployment = read_successor("Old Mil", "", None).unwrap();
-    // The empty registry cannot build the stage.
-    let stages = std::mem::take(&mut deployment.workflow.stages);
-    let plan = build_plan(&deployment, &Default::default(), KeySource::Random).unwrap();
-    let mut previous = plan.mesh.get_manifest().clone();
-    previous.workflow.stages = stages;
-    let error = read_successor("Old Mill", "", Some(&previous)).unwrap_err();
-    assert_error(error, &["caps.csv, line 2", "cap_farm_old_mill replaces cap_farm_old_mil "]);
-    for (farm, parameter) in
-        [("OLD MIL", ""), ("Old Mill", "cap_farm_old_mil"), ("Old Mill", "cap_farm_old_mill")]
-    {
-        read_successor(farm, parameter, Some(&previous)).unwrap();
-    }
-}
-
-#[test]
-fn an_added_cap_replaces_no_cap_of_a_later_stage() {
-    let read_successor = |first_rows: &str, previous| {
-        let stages = ["first", "second"].map(|name| {
-            format!("[[stage]]\nname = '{name}'\nprocessor = 'allocation'\ncaps = '{name}.csv'\n")
-        });
-        let directory = write_files(&[
-            ("nodes.csv", "node_id,farm,canal\na,North,East\nb,North,West\nc,Ford,West\n"),
-            ("links.csv", "node_a,node_b\na,b\nb,c\n"),
-            ("workflow.toml", &stages.concat()),
-            ("first.csv", &format!("group_by,group,cap_m3\nfarm,Ford,9\n{first_rows}")),
-            ("second.csv", "group_by,group,cap_m3\ncanal,East,9\ncanal,West,none\n"),
-        ]);
-        Deployment::read_successor(directory.path(), &[], &Default::default(), previous).unwrap().0
-    };
-    let mut deployment = read_successor("farm,North,none\n", None);
-    let stages = std::mem::take(&mut deployment.workflow.stages);
-    let plan = build_plan(&deployment, &Default::default(), KeySource::Random).unwrap();
-    let mut previous = plan.mesh.get_manifest().clone();
-    previous.workflow.stages = stages;
-    assert_eq!(read_successor("farm,North,9\n", Some(&previous)).workflow.parameters.len(), 3);
 }
 
 #[test]

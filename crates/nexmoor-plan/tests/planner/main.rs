@@ -6,6 +6,7 @@ mod ambiguities;
 mod caps;
 mod columns;
 mod files;
+mod input_changes;
 mod keys;
 mod layout;
 mod limits;

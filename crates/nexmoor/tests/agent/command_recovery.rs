@@ -130,7 +130,7 @@ async fn a_plan_from_a_backup_drops_no_parameter_that_the_backup_lacks() {
     mesh.run_checked(
         &format!("update-manifest backup --agent {}", agents[0].address),
         1,
-        "lacks a parameter",
+        "does not descend from version",
     );
     assert_eq!(fetch_parameter(&agents, "cap_m3").await, Some(1.0));
 }
@@ -153,7 +153,11 @@ async fn a_backup_with_an_epoch_or_a_narrowing_drops_no_parameter_that_it_lacks(
     mesh.update_manifest("plan", &agents, 2).await;
     acknowledge_command(&mesh, &agents[0], "set-parameter cap_m3=1", "plan/daily.key");
     for backup in ["epoch", "narrowed"] {
-        mesh.run_checked(&format!("update-manifest {backup} --agent {address}"), 1, "lacks a parameter");
+        mesh.run_checked(
+            &format!("update-manifest {backup} --agent {address}"),
+            1,
+            "does not descend from version",
+        );
         mesh.run_checked(
             &format!("rotate-key operator {backup} --agent {address}"),
             1,

@@ -349,12 +349,12 @@ async fn check_reused_version(running_options: &str, backup_options: [&str; 2], 
 
 #[tokio::test]
 async fn a_plan_from_a_backup_that_lacks_a_change_of_period_is_refused() {
-    check_reused_version("--set period=48h", ["", ""], "differs from version 2 in its schedule").await;
+    check_reused_version("--set period=48h", ["", ""], "does not descend from version 2").await;
 }
 
 #[tokio::test]
 async fn an_epoch_whose_version_the_mesh_has_run_is_refused() {
-    check_reused_version("", ["--new-epoch", ""], "differs from version 2 in its epoch").await;
+    check_reused_version("", ["--new-epoch", ""], "does not descend from version 2").await;
 }
 
 #[tokio::test]
@@ -364,7 +364,7 @@ async fn a_drop_of_the_parameters_whose_version_the_mesh_has_run_is_refused() {
     mesh.update_manifest("plan", &agents, 2).await;
     run_at_agent(&mesh, &agents[0], "rotate-key daily backup --drop-parameters", 0, "version 2");
     mesh.run_checked("plan . --out backup", 0, "Wrote backup");
-    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "version 2 in its use of --drop-parameters");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "does not descend from version 2");
 }
 
 /// Returns the first binding round that `agent` offers from `first_round` on.
@@ -423,7 +423,7 @@ async fn a_plan_from_a_backup_with_its_own_change_of_period_binds_no_cycle_twice
     agents[1].submit_moisture(0.25).await;
     mesh.run_checked("plan . --out backup --set period=1s", 0, "Wrote backup");
     mesh.run_checked("plan . --out backup --set period=2s", 0, "Wrote backup");
-    let expected_text = "lacks the schedule of version 2";
+    let expected_text = "does not descend from version 2";
     run_at_agent(&mesh, &agents[0], "update-manifest backup --renumber", 1, expected_text);
 
     agents[1].terminate_process();
@@ -604,7 +604,7 @@ async fn assert_corrected(mesh: &TestMesh) {
 #[tokio::test]
 async fn a_device_with_a_stray_manifest_takes_a_submitted_correction_on_request() {
     let (mesh, agent) = start_stray_device().await;
-    run_at_agent(&mesh, &agent, "update-manifest plan", 1, "differs from version 2 in its schedule");
+    run_at_agent(&mesh, &agent, "update-manifest plan", 1, "does not descend from version 2");
     run_at_agent(&mesh, &agent, "update-manifest plan --renumber", 0, "version 3");
     assert_corrected(&mesh).await;
 }

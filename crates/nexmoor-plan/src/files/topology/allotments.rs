@@ -1,11 +1,11 @@
 //! The columns of caps.csv that limit a group's total over many cycles.
 
-use nexmoor_core::manifest::{ParameterField, Recurrence, Setting, StageSpec};
+use nexmoor_core::manifest::{Manifest, ParameterField, Recurrence, Setting, StageSpec};
 
 use super::caps::NO_CAP;
 use crate::PlanError;
 use crate::files::{Column, Row};
-use crate::workflow::BALANCE_STAGE;
+use crate::workflow::{BALANCE_OVERRIDE_PREFIX, BALANCE_STAGE};
 
 pub(super) fn list_allotment_columns() -> [Column; 3] {
     let [allotment, usage] = ["allotment_m3", "used_m3"].map(|name| Column::new_number(name).make_limit());
@@ -40,17 +40,21 @@ pub(super) fn read_allotment(
 }
 
 /// Returns the stage that keeps the balances of `groups`. It takes over the settings `balance.KEY` of `allocation`, which is
-/// one of `allocation_count` such stages.
+/// one of `allocation_count` such stages. The name identifies the stored usage, so it stays as in the `previous` plan.
 pub(super) fn build_balance_stage(
     allocation: &mut StageSpec,
     allocation_count: usize,
     groups: Vec<Setting>,
+    previous: Option<&Manifest>,
 ) -> StageSpec {
-    let name = if allocation_count == 1 {
-        BALANCE_STAGE.into()
-    } else {
-        format!("{}_{BALANCE_STAGE}", allocation.name)
-    };
+    let names = [BALANCE_STAGE.into(), format!("{}_{BALANCE_STAGE}", allocation.name)];
+    let previous_name =
+        previous.into_iter().flat_map(|manifest| &manifest.workflow.stages).find_map(|stage| {
+            let is_same = stage.processor == "allotment"
+                && stage.settings.get("allocation") == Some(&Setting::Text(allocation.name.clone()));
+            is_same.then_some(&stage.name)
+        });
+    let name = previous_name.unwrap_or(&names[usize::from(allocation_count > 1)]).clone();
     let prefix = format!("{BALANCE_STAGE}.");
     let moved = allocation.settings.extract_if(.., |key, _| key.starts_with(&prefix));
     let own = [
@@ -59,4 +63,30 @@ pub(super) fn build_balance_stage(
     ];
     let settings = moved.map(|(key, setting)| (key[prefix.len()..].into(), setting)).chain(own).collect();
     StageSpec { name, processor: "allotment".into(), upstream: Vec::new(), settings }
+}
+
+/// Moves each `--set` option for a stage of balances to that stage. Those stages begin at `first_balance_index`, and
+/// [`BALANCE_STAGE`] also names the only one.
+pub(super) fn apply_balance_overrides(
+    stages: &mut [StageSpec],
+    first_balance_index: usize,
+) -> Result<(), PlanError> {
+    let (others, balances) = stages.split_at_mut(first_balance_index);
+    let overrides = others
+        .iter_mut()
+        .flat_map(|stage| stage.settings.extract_if(.., |key, _| key.starts_with(BALANCE_OVERRIDE_PREFIX)));
+    for (option, setting) in overrides {
+        let (name, key) = option[BALANCE_OVERRIDE_PREFIX.len()..].split_once('.').unwrap_or_default();
+        let names = Vec::from_iter(balances.iter().map(|stage| stage.name.as_str()));
+        let index = (names.iter().position(|other| *other == name))
+            .or((name == BALANCE_STAGE && names.len() == 1).then_some(0))
+            .ok_or_else(|| {
+                let names = crate::format_list(names.iter());
+                PlanError::new(format!(
+                    "{option}: unknown stage {name:?}; the stages that keep balances are: {names}"
+                ))
+            })?;
+        balances[index].settings.insert(key.into(), setting);
+    }
+    Ok(())
 }

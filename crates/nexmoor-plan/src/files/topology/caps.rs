@@ -9,7 +9,9 @@ use std::path::Path;
 use nexmoor_core::manifest::{Manifest, ParameterField, Setting, StageSpec, Workflow};
 
 use super::Topology;
-use super::allotments::{build_balance_stage, list_allotment_columns, read_allotment};
+use super::allotments::{
+    apply_balance_overrides, build_balance_stage, list_allotment_columns, read_allotment,
+};
 use super::groups::{Group, check_every_cell, list_groups};
 use crate::files::{
     Column, Row, Table, TableReader, find_input_file, find_optional_file, normalize_label, quote_text,
@@ -42,42 +44,6 @@ fn check_default_name(row: &Row, column: &str, groups: &[Group], index: usize) -
     })
 }
 
-/// Returns the parameter name and the device names of each cap that a caps file added to `manifest`, apart from
-/// those of `omitted_stages`.
-fn list_caps<'a>(manifest: &'a Manifest, omitted_stages: &[String]) -> Vec<(&'a str, Vec<&'a str>)> {
-    let stages = manifest.workflow.stages.iter().filter(|stage| !omitted_stages.contains(&stage.name));
-    let settings = stages.filter_map(|stage| {
-        match stage.settings.get(if stage.processor == "allotment" { "groups" } else { "caps" })? {
-            Setting::List(caps) => Some(caps),
-            _ => None,
-        }
-    });
-    let caps = settings.flatten().filter_map(|cap| {
-        let Setting::List(items) = cap else { return None };
-        let [Setting::Text(name), Setting::Vector(indexes), ..] = &items[..] else { return None };
-        let devices = indexes.iter().filter_map(|index| manifest.devices.get(*index as usize));
-        Some((name.as_str(), devices.map(|device| device.name.as_str()).collect()))
-    });
-    caps.collect()
-}
-
-/// Refuses a cap with the new default `name` that shares one of `devices` with a removed cap, whose set value would be lost.
-fn check_replaced_caps(
-    row: &Row,
-    name: &str,
-    devices: &HashSet<&str>,
-    removed_caps: &[(&str, Vec<&str>)],
-) -> Result<(), PlanError> {
-    let replaced =
-        removed_caps.iter().find(|(_, members)| members.iter().any(|member| devices.contains(member)));
-    replaced.map_or(Ok(()), |(previous_name, _)| {
-        Err(row.build_error(format!(
-            "the default name {name} replaces {previous_name} of the previous plan; in a column parameter, write \
-             {previous_name} to keep a value that was set, or {name} to drop it"
-        )))
-    })
-}
-
 impl Topology<'_> {
     /// Replaces each `allocation` stage's `caps`, if it is a file name, by that file's groups. A stage without the
     /// setting reads caps.csv if `directory` has one, so that no limit is overlooked.
@@ -96,9 +62,8 @@ impl Topology<'_> {
         if let (0, Ok(Some(path))) = (stage_count, find_optional_file(directory, DEFAULT_FILE_NAME)) {
             reader.add_note(&path, &[], "ignored, as the workflow has no allocation stage");
         }
-        let stage_names = Vec::from_iter(stages.iter().map(|stage| stage.name.clone()));
         let mut balance_stages = Vec::new();
-        for (stage_index, stage) in stages.into_iter().enumerate() {
+        for stage in stages {
             let path = match stage.settings.get("caps") {
                 Some(Setting::Text(name)) => find_input_file(directory, name)?,
                 Some(_) => continue,
@@ -126,18 +91,16 @@ impl Topology<'_> {
             let names: HashSet<String> =
                 caps.flat_map(|(column, group)| [column.into(), group.into()]).collect();
             table.remove_summary_rows(|cell| names.contains(cell));
-            // The files of the later stages have yet to add their parameters.
-            let previous_caps = previous.map(|manifest| list_caps(manifest, &stage_names[stage_index + 1..]));
-            let [caps, allotments] =
-                self.read_cap_table(&table, &mut workflow.parameters, previous_caps.unwrap_or_default())?;
+            let [caps, allotments] = self.read_cap_table(&table, &mut workflow.parameters)?;
             if caps.is_empty() && allotments.is_empty() {
                 table.add_note("the file has no cap, so only the quota applies".into());
             }
             stage.settings.insert("caps".into(), Setting::List(caps));
             if !allotments.is_empty() {
-                balance_stages.push((path, build_balance_stage(stage, stage_count, allotments)));
+                balance_stages.push((path, build_balance_stage(stage, stage_count, allotments, previous)));
             }
         }
+        let first_balance_index = workflow.stages.len();
         for (path, stage) in balance_stages {
             if workflow.find_stage_index(&stage.name).is_some() {
                 let message = format!(
@@ -148,7 +111,7 @@ impl Topology<'_> {
             }
             workflow.stages.push(stage);
         }
-        Ok(())
+        apply_balance_overrides(&mut workflow.stages, first_balance_index)
     }
 
     /// Appends the parameter of each cap and each allotment to `parameters`, and returns the settings' items of both.
@@ -156,7 +119,6 @@ impl Topology<'_> {
         &mut self,
         table: &Table,
         parameters: &mut Vec<ParameterField>,
-        previous_caps: Vec<(&str, Vec<&str>)>,
     ) -> Result<[Vec<Setting>; 2], PlanError> {
         let mut columns = Vec::new();
         for row in table.get_rows() {
@@ -179,7 +141,7 @@ impl Topology<'_> {
             check_every_cell(&self.nodes_table, column, |name| keys.contains(&build_group_key(name)))?;
             partitions.insert(column, (list_groups(&self.nodes_table, column)?, BTreeSet::new()));
         }
-        let (mut limits, mut derived_caps) = ([Vec::new(), Vec::new()], Vec::new());
+        let mut limits = [Vec::new(), Vec::new()];
         let has_one_column = partitions.len() == 1;
         for (row, column) in table.get_rows().zip(&columns) {
             let Some((groups, listed_indexes)) = partitions.get_mut(column) else { continue };
@@ -202,9 +164,6 @@ impl Topology<'_> {
                 let Some((parameter, details)) = limit else { continue };
                 if row.get_optional_text("parameter").is_none() {
                     check_default_name(&row, column, groups, index)?;
-                    let devices =
-                        groups[index].devices.iter().map(|device| self.devices[*device].name.as_str());
-                    derived_caps.push((row, parameter.name.clone(), HashSet::from_iter(devices)));
                 }
                 let devices = groups[index].devices.iter().map(|device| *device as f64).collect();
                 items.push(Setting::List(
@@ -218,14 +177,6 @@ impl Topology<'_> {
         }
         for (column, (groups, listed_indexes)) in &partitions {
             check_unlisted_groups(column, groups, listed_indexes)?;
-        }
-        let mut removed_caps = previous_caps;
-        let previous_names: HashSet<_> = removed_caps.iter().map(|(name, _)| *name).collect();
-        removed_caps.retain(|(name, _)| parameters.iter().all(|parameter| parameter.name != *name));
-        for (row, name, devices) in derived_caps {
-            if !previous_names.contains(name.as_str()) {
-                check_replaced_caps(&row, &name, &devices, &removed_caps)?;
-            }
         }
         Ok(limits)
     }

@@ -25,6 +25,11 @@ fn print_notes(notes: &[String]) {
 }
 
 impl InputArguments {
+    /// Returns the key and the value of each `--set`.
+    pub fn get_set_options(&self) -> &[(String, String)] {
+        &self.overrides
+    }
+
     /// Returns the workflow keys that the options set.
     pub fn list_overrides(&self) -> Vec<(String, String)> {
         let row_order = self.rows_in_node_order.then(|| ("rows_in_node_order".into(), "true".into()));

@@ -1,5 +1,6 @@
 //! The full command: the subcommands of a workstation, and those of a device.
 
+mod accepted_losses;
 mod activate_release;
 mod check;
 mod cluster;

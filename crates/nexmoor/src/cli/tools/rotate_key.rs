@@ -11,6 +11,7 @@ use nexmoor_core::{Manifest, Mesh};
 use nexmoor_plan::{KeyRole, RunningState, rotate_daily_key, rotate_operator_key};
 use serde::Serialize;
 
+use super::accepted_losses::LossArguments;
 use super::connection::ConnectionArguments;
 use super::plan_directory::PlanDirectory;
 use super::{Context, Outcome};
@@ -35,6 +36,8 @@ pub(super) struct Arguments {
     /// Retain no parameter value or suspension, and proceed even if no agent answers
     #[arg(long)]
     drop_parameters: bool,
+    #[command(flatten)]
+    losses: LossArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -90,7 +93,7 @@ fn fetch_status(connection: &ConnectionArguments) -> anyhow::Result<StatusReport
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let Arguments { key, plan_directory, recovery_key, drop_parameters, connection } = arguments;
+    let Arguments { key, plan_directory, recovery_key, drop_parameters, losses, connection } = arguments;
     let directory = PlanDirectory::open(&plan_directory)?;
     let signing_key = read_operator_key(&match key {
         RotatedKey::Daily => directory.get_key_path(KeyRole::Operator),
@@ -116,12 +119,17 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             ));
         }
     };
-    // Unsubmitted plans raise the version of a backup, and `check_descent` covers only revocations. So a difference is
-    // intended only if this directory has archived the running manifest as the predecessor of a plan.
+    running.accepted_losses = losses.into_names();
+    // A plan of format 5 or earlier lists no ancestors. Only the archive shows that it was planned from a manifest.
     let is_ancestor = |manifest: &Manifest| {
-        manifest.version < previous.version
-            && previous.check_descent(manifest).is_ok()
-            && directory.read_version(&previous, manifest.version).is_ok_and(|archived| archived == *manifest)
+        previous.find_ancestor(manifest).unwrap_or_else(|| {
+            manifest.version < previous.version
+                && previous.check_descent(manifest).is_ok()
+                && previous.check_history(manifest).is_ok()
+                && directory
+                    .read_version(&previous, manifest.version)
+                    .is_ok_and(|archived| archived == *manifest)
+        })
     };
     running.is_ancestor = running.manifest.as_ref().is_some_and(is_ancestor);
     let running_version = running.manifest.as_ref().map_or(0, |manifest| manifest.version);

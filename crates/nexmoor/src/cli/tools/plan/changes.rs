@@ -1,6 +1,6 @@
 //! The differences between a plan and its predecessor, and the warnings that follow from them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::time::Duration;
 
@@ -20,6 +20,12 @@ pub(super) struct FleetChanges {
     added_input_fields: Vec<String>,
     /// The stages whose matrix is unchanged although devices changed their index, as after sorting nodes.csv.
     stale_matrix_stages: Vec<String>,
+    /// What the plan loses, with the operator's consent.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    accepted_losses: Vec<String>,
+    /// The `--set` options of the previous plan that this one lacks.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    omitted_overrides: Vec<String>,
     /// The schedule that starts in the future.
     #[serde(skip_serializing_if = "Option::is_none")]
     pending_schedule: Option<SegmentReport>,
@@ -34,7 +40,23 @@ impl FleetChanges {
         !self.added.is_empty() || !self.replaced.is_empty()
     }
 
-    pub(super) fn from_manifests(previous: &Manifest, current: &Manifest, unix_time: Duration) -> Self {
+    /// `running` is `previous`, unless the operator has stated that the mesh runs an earlier version.
+    pub(super) fn from_manifests(
+        previous: &Manifest,
+        running: &Manifest,
+        current: &Manifest,
+        unix_time: Duration,
+    ) -> Self {
+        let losses = current.list_losses(running, &[]).into_iter().map(|loss| loss.name);
+        let accepted_losses = BTreeSet::from_iter(losses).into_iter().collect();
+        // A stage continues its state without the `state_version` that has reset it.
+        let omitted_overrides = (running.lineage.ancestry.overrides.iter())
+            .filter(|(key, _)| {
+                !current.lineage.ancestry.overrides.contains_key(*key)
+                    && !key.ends_with(StageSpec::STATE_VERSION_KEY)
+            })
+            .map(|(key, value)| format!("--set {key}={value}"))
+            .collect();
         let pending =
             current.workflow.policy.segments.last().filter(|segment| segment.start_time > unix_time);
         let field_names = current.workflow.inputs.iter().map(|field| field.name.clone());
@@ -57,6 +79,8 @@ impl FleetChanges {
         Self {
             added_input_fields,
             stale_matrix_stages,
+            accepted_losses,
+            omitted_overrides,
             pending_schedule: pending.map(SegmentReport::from_segment),
             pending_schedule_in_s: pending.map(|segment| (segment.start_time - unix_time).as_secs()),
             added: select_names(current, &|device| !previous_keys.contains_key(&device.name)),
@@ -82,6 +106,16 @@ impl fmt::Display for FleetChanges {
                 formatter,
                 "Schedule: the period of {period_s} s starts with cycle {first_cycle}, in {delay_s} s, at Unix time \
                  {start_unix_s}. The mesh must switch to this plan before then; --schedule-delay sets that time."
+            )?;
+        }
+        if !self.accepted_losses.is_empty() {
+            writeln!(formatter, "Accepted losses: {}", self.accepted_losses.join(", "))?;
+        }
+        for option in &self.omitted_overrides {
+            writeln!(
+                formatter,
+                "Warning: the previous plan had {option}, and this one takes that setting from the input files. If that is \
+                 unintended, repeat the option, or put it in [overrides] of workflow.toml, and plan again."
             )?;
         }
         if !self.added_input_fields.is_empty() {

@@ -10,10 +10,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::DeviceName;
 use nexmoor_core::manifest::Device;
-use nexmoor_plan::{DerivedFile, DeviceSpec, KeySource, NewEpoch, Report, ScheduleChange, build_plan};
+use nexmoor_plan::{
+    AllotmentReport, DerivedFile, DeviceSpec, KeySource, NewEpoch, Report, ScheduleChange, build_plan,
+};
 use serde::Serialize;
 
 use self::changes::FleetChanges;
+use super::accepted_losses::LossArguments;
 use super::input_files::InputArguments;
 use super::plan_directory::PlanDirectory;
 use super::spinner::start_spinner;
@@ -40,13 +43,12 @@ pub(super) struct Arguments {
     /// Keep these devices, which are down, out of all committees until the next plan or rotation
     #[arg(long = "avoid", value_name = "NAME", num_args = 1..)]
     avoided: Vec<String>,
-    /// Allow narrower limits or a new field for the inputs. An input that the plan refuses stops counting
-    #[arg(long)]
-    drop_inputs: bool,
+    #[command(flatten)]
+    losses: LossArguments,
     /// Keep the former period and schedule_offset for this long, in which the mesh must get the plan [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = nexmoor_plan::parse_duration)]
     schedule_delay: Option<Duration>,
-    /// Continue the cycle numbers of this manifest version, because the later plans never took effect
+    /// Compare with this manifest version and continue its cycle numbers, because the later plans never took effect
     #[arg(long, value_name = "VERSION")]
     running_version: Option<u32>,
     /// Give devices without an address the loopback ports from PORT up, to run the mesh on one machine
@@ -68,6 +70,7 @@ struct Summary {
     input_notes: Vec<String>,
     /// The path of the wells file that this plan adds to the input files, unless it is a dry run.
     derived_wells_file: Option<String>,
+    allotments: Vec<AllotmentReport>,
     /// `None` for a mesh's first plan.
     changes: Option<FleetChanges>,
     /// Whether `nexmoor start` has to follow `nexmoor update-manifest`.
@@ -83,6 +86,10 @@ impl Summary {
         let mut text = format!("{}\n", self.report);
         if !self.input_notes.is_empty() {
             text += &format!("Input files:\n  {}\n\n", self.input_notes.join("\n  "));
+        }
+        if !self.allotments.is_empty() {
+            let lines = self.allotments.iter().map(|allotment| format!("  {allotment}\n"));
+            text += &format!("Allotments:\n{}\n", String::from_iter(lines));
         }
         if let Some(changes) = &self.changes {
             text += &changes.to_string();
@@ -181,13 +188,16 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     fill_addresses(&mut deployment.devices, previous_devices.unwrap_or_default(), base_port)?;
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
     deployment.new_epoch = new_epoch.then_some(NewEpoch { unix_time, lost });
+    deployment.unix_time = Some(unix_time);
     deployment.avoided = avoided;
-    deployment.may_drop_inputs = arguments.drop_inputs;
+    deployment.accepted_losses = arguments.losses.into_names();
+    deployment.recorded_overrides = input.get_set_options().iter().cloned().collect();
     let running = (output.as_ref().zip(previous).zip(arguments.running_version))
         .map(|((output, (_, previous)), version)| output.read_version(previous, version));
+    deployment.running_manifest = running.transpose()?;
     deployment.schedule_change = ScheduleChange {
         unix_time: arguments.schedule_delay.map(|delay| unix_time.saturating_add(delay)),
-        running_policy: running.transpose()?.map(|manifest| manifest.workflow.policy),
+        running_policy: deployment.running_manifest.as_ref().map(|manifest| manifest.workflow.policy.clone()),
     };
 
     let key_source = previous.map_or(KeySource::Random, |(operator_key, manifest)| KeySource::Previous {
@@ -196,8 +206,10 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         replaced: &replaced,
     });
     let plan = build_plan(&deployment, &context.registry, key_source)?;
-    let changes = previous
-        .map(|(_, manifest)| FleetChanges::from_manifests(manifest, plan.mesh.get_manifest(), unix_time));
+    let manifest = plan.mesh.get_manifest();
+    let running = deployment.running_manifest.as_ref().or(previous.map(|(_, previous)| previous));
+    let changes = (previous.zip(running))
+        .map(|((_, previous), running)| FleetChanges::from_manifests(previous, running, manifest, unix_time));
     if let Some(output) = output.as_ref().filter(|_| !dry_run) {
         derived_wells.iter().try_for_each(DerivedFile::write_file)?;
         let obsolete = changes.iter().flat_map(|changes| changes.replaced.iter().chain(&changes.retired));
@@ -209,6 +221,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         report: Report::build_with_suggestions(&plan, arguments.suggest_links, DeviceName),
         input_notes,
         derived_wells_file: derived_wells.map(|file| file.path.display().to_string()),
+        allotments: AllotmentReport::list_reports(manifest, running, unix_time),
         changes,
         needs_start: previous.is_some() && nexmoor_core::founding::needs_start(&plan.mesh, None),
         epoch_start_s: (plan.mesh.get_manifest().lineage.epoch)

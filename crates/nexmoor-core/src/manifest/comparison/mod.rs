@@ -1,0 +1,148 @@
+//! The one comparison of two manifests: what a mesh that runs the earlier one loses when it switches to the later one.
+//!
+//! The planner applies it to a plan's predecessor, and an agent to the manifest that it runs. It reads only the two
+//! manifests, so its result does not depend on the plans between them.
+
+mod groups;
+mod inputs;
+mod rows;
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::fmt;
+
+pub use self::groups::{GroupLimit, list_allotments};
+use super::{Manifest, StageSpec};
+
+/// The most causes that an error message lists.
+const MAX_LISTED_COUNT: usize = 12;
+
+/// Something stored that a manifest ends, resets, renames or renumbers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// The name by which the operator accepts it. All refused inputs share [`Self::INPUTS`].
+    pub name: String,
+    /// What is lost, and how to keep it.
+    pub cause: String,
+}
+
+impl Loss {
+    /// The name of the loss of inputs that a manifest refuses.
+    pub const INPUTS: &str = "inputs";
+
+    fn format_option(&self) -> String {
+        match self.name.as_str() {
+            Self::INPUTS => "--drop-inputs".into(),
+            name if name.contains(char::is_whitespace) => format!("--accept-loss '{name}'"),
+            name => format!("--accept-loss {name}"),
+        }
+    }
+}
+
+/// The losses that the operator has not accepted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnacceptedLosses {
+    /// The version of the earlier manifest.
+    pub earlier_version: u32,
+    /// At least one loss.
+    pub losses: Vec<Loss>,
+}
+
+impl fmt::Display for UnacceptedLosses {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "the plan would lose what version {} has stored:", self.earlier_version)?;
+        for loss in self.losses.iter().take(MAX_LISTED_COUNT) {
+            writeln!(formatter, "  {}", loss.cause)?;
+        }
+        if self.losses.len() > MAX_LISTED_COUNT {
+            writeln!(formatter, "  and {} more", self.losses.len() - MAX_LISTED_COUNT)?;
+        }
+        let options = Vec::from_iter(BTreeSet::from_iter(self.losses.iter().map(Loss::format_option)));
+        write!(
+            formatter,
+            "To accept that, repeat `nexmoor plan` or `nexmoor rotate-key` with {}",
+            options.join(" ")
+        )
+    }
+}
+
+impl core::error::Error for UnacceptedLosses {}
+
+/// Lists what becomes of the state of `stage` of `earlier`.
+fn list_state_losses(earlier: &Manifest, stage: &StageSpec, later: &Manifest) -> Vec<Loss> {
+    let Some(history) = stage.find_state_history() else { return Vec::new() };
+    let name = &stage.name;
+    let lose_state = |cause: &str| {
+        Vec::from([Loss { name: name.clone(), cause: format!("the state of stage {name} {cause}") }])
+    };
+    let successor = later.workflow.stages.iter().find(|other| other.name == *name);
+    let Some((successor, later_history)) = successor
+        .filter(|other| other.get_state_kind() == stage.get_state_kind())
+        .and_then(|other| Some((other, other.find_state_history()?)))
+    else {
+        return lose_state(
+            "ends, since the plan has no stage of that name with the same processor and kind of state",
+        );
+    };
+    if !successor.continues_series(history.first_manifest) {
+        // Raising `state_version` is the consent to that.
+        return match successor.get_state_version() > history.state_version {
+            true => Vec::new(),
+            false => lose_state("would begin again with its initial values"),
+        };
+    }
+    if later_history.layout_manifest <= earlier.version && later_history.layout_hash != history.layout_hash {
+        return lose_state(
+            "would go to other devices, since the plan is from an older copy of the plan directory",
+        );
+    }
+    let mut losses = groups::list_ended_allotments((earlier, stage), (later, successor));
+    losses.extend(rows::find_renumbering((earlier, stage), (later, successor)));
+    losses
+}
+
+impl Manifest {
+    /// Lists what the switch from `earlier` to this manifest loses. Only an agent knows the `suspended_names`.
+    pub fn list_losses(&self, earlier: &Self, suspended_names: &[String]) -> Vec<Loss> {
+        let stages = earlier.workflow.stages.iter();
+        let mut losses = Vec::from_iter(stages.flat_map(|stage| list_state_losses(earlier, stage, self)));
+        losses.extend(groups::list_reassigned_caps(earlier, self));
+        losses.extend(self.list_ended_suspensions(earlier, suspended_names));
+        losses.extend(inputs::list_narrowings(earlier, self));
+        losses
+    }
+
+    /// Refuses the [losses](Self::list_losses) that no plan after `earlier` has accepted.
+    pub fn check_losses(&self, earlier: &Self, suspended_names: &[String]) -> Result<(), UnacceptedLosses> {
+        let mut losses = self.list_losses(earlier, suspended_names);
+        losses.retain(|loss| !self.lineage.ancestry.has_accepted_since(&loss.name, earlier.version));
+        losses.is_empty().then_some(()).ok_or(UnacceptedLosses { earlier_version: earlier.version, losses })
+    }
+
+    /// Lists the suspended devices that would get water again: under their names, or under new names at their addresses.
+    fn list_ended_suspensions(&self, earlier: &Self, suspended_names: &[String]) -> Vec<Loss> {
+        let earlier_names = BTreeSet::from_iter(earlier.devices.iter().map(|device| &device.name));
+        let names = BTreeSet::from_iter(self.devices.iter().map(|device| &device.name));
+        let added = self.devices.iter().filter(|device| !earlier_names.contains(&device.name));
+        let added =
+            BTreeMap::from_iter(added.filter_map(|device| Some((device.address.as_ref()?, &device.name))));
+        let replaced_keys = self.lineage.replaced_keys.iter().map(|(key, _)| *key);
+        let keys = BTreeSet::from_iter(
+            replaced_keys.chain(self.devices.iter().map(|device| device.get_key_prefix())),
+        );
+        let suspended_names = BTreeSet::from_iter(suspended_names.iter().map(String::as_str));
+        let suspended =
+            earlier.devices.iter().filter(|device| suspended_names.contains(device.name.as_str()));
+        let losses = suspended.filter(|device| !keys.contains(&device.get_key_prefix())).filter_map(|device| {
+            let name = &device.name;
+            let successor = names.get(name).or_else(|| added.get(device.address.as_ref()?))?;
+            let cause = format!(
+                "the suspension of device {name} does not pass to the new device {successor}; suspend that after the switch"
+            );
+            Some(Loss { name: format!("{name}.suspension"), cause })
+        });
+        losses.collect()
+    }
+}
