@@ -1,4 +1,4 @@
-//! Runs this release on the files that release 0.1.0 and commits 7fad743, 4e73ac9 and 8b27465 stored.
+//! Runs this release on the files that release 0.1.0 and commits 7fad743, 4e73ac9, 8b27465 and f040e541 stored.
 //! The scripts in `tests/fixtures` wrote them.
 
 use std::fs;
@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant, SystemTime};
 
 use nexmoor::agent::Client;
-use nexmoor::agent::types::WaitOptions;
+use nexmoor::agent::types::{BindingWaitOptions, WaitOptions};
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::wire::PartKey;
 use serde_json::{Value, json};
@@ -144,7 +144,7 @@ async fn the_stored_operator_key_becomes_the_recovery_key() {
 
 #[tokio::test]
 async fn a_cluster_resumes_in_the_stored_work_directory() {
-    for release in ["0.1.0", "7fad743", "4e73ac9", "8b27465"] {
+    for release in ["0.1.0", "7fad743", "4e73ac9", "8b27465", "f040e541"] {
         check_stored_cluster(release).await;
     }
 }
@@ -243,4 +243,43 @@ async fn a_rotated_mesh_of_8b27465_keeps_its_pending_input_its_archive_and_its_k
     let submission = format!("set-parameter quota_m3=20 --key plan/daily.key --agent {}", agents[0].address);
     directory.run_checked(&submission, 0, "saved");
     assert_values(20.0).await;
+}
+
+#[tokio::test]
+async fn agents_of_f040e541_keep_their_state_claims_and_pending_values_under_the_stored_manifest_and_the_next()
+ {
+    const STORED_BALANCE_M3: f64 = 9388.0;
+    const CAP_M3: f64 = 7.0;
+    let (_lock, directory) = copy_fixture("f040e541/stateful");
+    let start_agent =
+        |number| directory.start_device(&format!("field/V-{number} --data-directory data/V-{number}"));
+    let agents: Vec<_> = (1..=DEVICE_COUNT).map(start_agent).collect();
+    let assert_state = async |max_balance_m3: f64| {
+        let client = &agents[0].client;
+        let mut options = BindingWaitOptions { timeout_s: TIMEOUT.as_secs_f64(), min_cycle: 0 };
+        let heads = client.wait_for_binding_answer("groundwater", options).await.unwrap();
+        options.min_cycle = heads.binding_cycle.unwrap() + 1;
+        assert_settled(
+            &client.wait_for_binding_answer("mean_moisture", options).await.unwrap(),
+            3.6 / 7.0,
+            7,
+        );
+        let answer = client.wait_for_binding_answer("balance", options).await.unwrap();
+        assert_eq!((answer.parameters["quota_m3"], json!(answer.suspended)), (Some(25.0), json!(["V-7"])));
+        // Each binding round allocates the cap of North.
+        let balance_m3 = answer.groups["North"].as_slice()[0];
+        let round_count = (max_balance_m3 - balance_m3) / CAP_M3;
+        assert!((0.9..100.0).contains(&round_count), "{answer:#?}");
+        assert!((round_count - round_count.round()).abs() < 1e-4, "{answer:#?}");
+        balance_m3
+    };
+    let balance_m3 = assert_state(STORED_BALANCE_M3).await;
+    for (claim_id, delivered_m3) in [("recorded-1", 0.25), ("unrecorded-1", 0.5), ("unsent-1", 2.0)] {
+        let report = |volume_m3: f64| format!("report {claim_id} {volume_m3} --agent {}", agents[0].address);
+        directory.run_checked(&report(delivered_m3 / 2.0), 1, "a report is final");
+        directory.run_checked(&report(delivered_m3), 0, "stored");
+    }
+    directory.run_checked("plan district --out plan", 0, "Manifest version 3");
+    directory.update_manifest("plan", &agents, 3).await;
+    assert_state(balance_m3).await;
 }

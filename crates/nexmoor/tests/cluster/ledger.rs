@@ -99,6 +99,17 @@ fn the_ledgers_of_commit_8b27465_verify_and_export_the_same_figures() {
     );
 }
 
+#[test]
+fn the_ledgers_of_commit_f040e541_verify_and_export_the_same_figures() {
+    check_stored_ledgers(
+        "f040e541",
+        &[
+            ("stateful", "plan/manifest.bin", 14, &["device", "farm", "cycle"]),
+            ("direct", "manifest.bin", 5, &["device"]),
+        ],
+    );
+}
+
 /// Its cycles have one receipt for each of two regions, which stands for all their devices.
 #[test]
 fn the_ledger_of_commit_b809432_verifies_and_exports_the_same_figures() {
