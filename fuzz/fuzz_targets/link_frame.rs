@@ -14,7 +14,7 @@ fn open_session(links: &mut Links, now: &mut Instant) -> snow::StatelessTranspor
     let target_key = derive_link_public_key(&TARGET_SECRET);
     let builder = snow::Builder::new("Noise_KK_25519_ChaChaPoly_BLAKE2s".parse().unwrap());
     let builder =
-        builder.prologue(b"nexmoor link version 5").unwrap().local_private_key(&NEIGHBOR_SECRET).unwrap();
+        builder.prologue(b"nexmoor link version 6").unwrap().local_private_key(&NEIGHBOR_SECRET).unwrap();
     let mut handshake = builder.remote_public_key(&target_key).unwrap().build_responder().unwrap();
     *now = links.poll_timeout().unwrap();
     links.handle_timeout(*now);

@@ -22,9 +22,9 @@ const NOISE_PROTOCOL: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// The Diffie-Hellman operations to write or read either message of that pattern.
 const AGREEMENTS_PER_MESSAGE: usize = 2;
 /// The version of the link's frames and of every message. It must rise with any change of their encodings.
-pub const LINK_VERSION: u8 = 5;
+pub const LINK_VERSION: u8 = 6;
 /// Ends with different link versions fail the handshake.
-const PROLOGUE: &[u8] = b"nexmoor link version 5";
+const PROLOGUE: &[u8] = b"nexmoor link version 6";
 /// An initiation's tag is this plus its link version, so that the other end can name the cause of that failure.
 const INITIATION_TAG_BASE: u8 = 0xc0;
 pub(super) const INITIATION_TAG: u8 = INITIATION_TAG_BASE + LINK_VERSION;

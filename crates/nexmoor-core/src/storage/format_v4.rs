@@ -1,5 +1,5 @@
-//! Reads the stored state of format version 4. The readers of the earlier versions produce these types too, so the
-//! conversions at the end of this file are the only ones to the current types.
+//! Reads the stored state of format version 4. The readers of the earlier versions produce these types too, and the
+//! conversions at the end of this file lead to those of version 5.
 //!
 //! The encoding is positional, so these types never change. The imported ones still encode as in version 4: signed
 //! values always will, and any other must be copied here before it changes.
@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DeviceState, EarlierLog, ManifestIndex, MemberState, StoredIterations, StoredState};
+use super::{StoredIterations, format_v5};
 use crate::agreement::{AcceptorState, Chain};
 use crate::command::{CommandStore, VersionedCommand, VersionedParameter};
 use crate::crypto::{Digest, PublicKey, Signature, decode_value};
@@ -163,7 +163,7 @@ fn convert_order(StoredOrder { order, is_decided }: StoredOrder) -> (VersionedCo
     (command, is_decided)
 }
 
-fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> DeviceState {
+fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> format_v5::Device {
     let (input, earliest_date_s) = device.input.into_parts();
     let revoked_orders = order_extension.map_or_else(Vec::new, |extension| extension.revoked_orders);
     let Ancestry { confirmed_round, boots, .. } = device.ancestry;
@@ -173,7 +173,7 @@ fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> De
         input: input.as_ref().map(|input| input.id).zip(date),
         ..Default::default()
     };
-    DeviceState {
+    format_v5::Device {
         owner: device.owner,
         input_fields: device.input_fields,
         input,
@@ -189,40 +189,13 @@ fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> De
     }
 }
 
-fn convert_index(index: Index) -> ManifestIndex {
-    ManifestIndex {
-        digest: index.digest,
-        version: index.version,
-        operator_keys: index.operator_keys,
-        schedule: index.schedule,
-        parameter_names: index.parameter_names,
-        first_configuration: index.first_configuration,
-        council: index.council,
-        regions: index.regions,
-        has_all_regions: index.has_all_regions,
-        site_members: index.site_members,
-    }
-}
-
-fn convert_log(log: Log) -> EarlierLog {
-    EarlierLog {
-        index: convert_index(log.index),
-        decided_round: log.decided_round,
-        councils: log.councils,
-        held_checkpoints: log.held_checkpoints,
-        prepared_checkpoints: log.prepared_checkpoints,
-        tables: log.tables,
-        has_unlogged_state: log.has_unlogged_state,
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Iterations {
     signed_phase_results: alloc::collections::BTreeMap<crate::crypto::Digest, crate::crypto::Digest>,
     binding: Option<super::StoredComputation>,
 }
 
-fn convert_member(member: Member, iterations: Iterations) -> MemberState {
+fn convert_member(member: Member, iterations: Iterations) -> format_v5::Member {
     // The format does not say whether that round was binding.
     let signed =
         super::iterations::SignedResults::new(member.iteration_round, iterations.signed_phase_results);
@@ -235,8 +208,8 @@ fn convert_member(member: Member, iterations: Iterations) -> MemberState {
     // A first-start token may be a copy, so it counts only for a disk that has voted by it.
     let is_admitted = member.is_founder && member.complete_from == Some(Round(1));
     let admitted_round = is_admitted.then_some(Round(0)).or(listing.map(|listing| listing.round));
-    MemberState {
-        earlier_logs: member.earlier_logs.into_iter().map(convert_log).collect(),
+    format_v5::Member {
+        earlier_logs: member.earlier_logs,
         chain: member.chain,
         admitted_round,
         complete_from: member.complete_from,
@@ -252,13 +225,14 @@ fn convert_member(member: Member, iterations: Iterations) -> MemberState {
     }
 }
 
-pub(super) fn convert_state(state: State) -> (StoredState, ManifestIndex) {
+pub(super) fn convert_state(state: State) -> (super::StoredState, super::ManifestIndex) {
     let (later_state, iterations) = state.later_state.into_parts();
     let device = convert_device(state.device, state.order_extension);
     let member = convert_member(state.member, iterations);
-    let mut converted = StoredState { device, member, later_state };
+    let (mut converted, index) =
+        format_v5::convert_state(format_v5::State { device, member, later_state, index: state.index });
     if converted.has_joined_log() {
         converted.device.log_identity = LogIdentity::EarlierRelease;
     }
-    (converted, convert_index(state.index))
+    (converted, index)
 }
