@@ -127,7 +127,9 @@ pub fn build_plan(
     }
     let (manifest, running) = (mesh.get_manifest(), deployment.running_manifest.as_ref().or(previous));
     if let Some(running) = running {
-        manifest.check_losses(running, &[]).map_err(|error| PlanError::new(error.to_string()))?;
+        let mut losses = manifest.list_losses(running, &[]);
+        losses.extend(state::list_ended_elements((&mesh, &stages), running, registry)?);
+        manifest.check_consent(running, losses).map_err(|error| PlanError::new(error.to_string()))?;
     }
     for (spec, notes) in manifest.workflow.stages.iter().zip(&mut stage_notes) {
         notes.extend(state::describe_state(manifest, spec, running));

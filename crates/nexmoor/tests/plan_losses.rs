@@ -2,9 +2,13 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 
 use nexmoor_agent::{DeviceDirectory, read_operator_key};
-use nexmoor_core::Manifest;
+use nexmoor_core::manifest::StageSpec;
+use nexmoor_core::stage::{Algorithm, Factory, SettingError};
+use nexmoor_core::{Manifest, Mesh};
+use nexmoor_plan::{Deployment, KeySource, build_plan, parse_workflow};
 use tempfile::TempDir;
 
 const STAGES: &str = r#"
@@ -306,4 +310,59 @@ fn a_suspension_follows_a_name_through_plans_that_never_ran_or_its_end_is_a_loss
     (0..17).for_each(|_| plan_devices(None));
     plan_devices(Some("d,South"));
     assert_eq!(list_loss_names(), ["d.suspension"]);
+}
+
+#[test]
+fn a_renamed_parameter_needs_consent() {
+    let project = Project::with_allotment();
+    project.replace_text("workflow.toml", "\"quota\"", "\"limit\"");
+    project.assert_needs_consent("limit replaces quota,", "--accept-loss quota");
+}
+
+#[test]
+fn an_ignored_input_ends_with_the_mean_of_its_field() {
+    let project = Project::with_aquifer();
+    let (running, items) = (project.read_manifest(), ["b:moisture".into()]);
+    project.assert_planned("--replace b", "Wrote mesh");
+    assert_eq!(project.read_manifest().list_losses(&running, &items), []);
+    project.assert_planned("--set mean_moisture.processor=max", "Wrote mesh");
+    let error = project.read_manifest().check_losses(&running, &items).unwrap_err().to_string();
+    assert!(error.ends_with("with --accept-loss b:moisture.suspension"), "{error}");
+}
+
+/// A stateful processor that the comparison of two manifests does not know.
+struct CustomBalances;
+
+impl Factory for CustomBalances {
+    fn build(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
+        let built_in = StageSpec { processor: "allotment".into(), ..spec.clone() };
+        nexmoor::build_registry().get_factory(&built_in)?.build(mesh, spec)
+    }
+}
+
+#[test]
+fn a_custom_processor_ends_an_element_only_with_consent() {
+    let mut registry = nexmoor::build_registry();
+    registry.register("custom", CustomBalances);
+    let create_deployment = |parameter: &str| {
+        let stage = format!(
+            "[[parameter]]\nname = '{parameter}'\n[[stage]]\nname = 'usage'\nprocessor = 'custom'\n\
+             allocation = 'allocation'\ngroups = [['{parameter}', ['0'], 'never']]\n"
+        );
+        let workflow = parse_workflow(&(STAGES.replace("caps = \"caps.csv\"", "") + &stage)).unwrap();
+        Deployment::from_edges(2, [(0, 1)], workflow)
+    };
+    let first = build_plan(&create_deployment("north"), &registry, KeySource::Seeded(1)).unwrap();
+    let plan_next = |deployment: Deployment| {
+        let keys = KeySource::Previous {
+            operator_key: &first.operator_key,
+            manifest: first.mesh.get_manifest(),
+            replaced: &[],
+        };
+        build_plan(&deployment, &registry, keys).err().map(|error| error.to_string())
+    };
+    assert_eq!(plan_next(create_deployment("north")), None);
+    assert!(plan_next(create_deployment("south")).unwrap().ends_with("with --accept-loss usage.elements"));
+    let accepted_losses = vec!["usage.elements".into()];
+    assert_eq!(plan_next(Deployment { accepted_losses, ..create_deployment("south") }), None);
 }

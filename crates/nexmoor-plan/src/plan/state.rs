@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::feedback::compute_layout_hash;
-use nexmoor_core::manifest::{Manifest, StageSpec, StateHistory};
-use nexmoor_core::stage::{Algorithm, SettingError, Settings};
+use nexmoor_core::manifest::{Loss, Manifest, StageSpec, StateHistory};
+use nexmoor_core::stage::{Algorithm, Registry, SettingError, Settings};
+
+use crate::PlanError;
 
 /// Refuses a stage whose elements depend on another stage's iteration. The log abandons an iteration that an outage has
 /// interrupted, and nobody could then tell whether valves have acted on its result.
@@ -110,6 +112,48 @@ pub(super) fn record_histories(
         ended_states.remove(&(spec.name.clone(), spec.get_state_kind()));
     }
     manifest.lineage.ancestry.ended_states = ended_states;
+}
+
+/// Lists the stages of custom processors that continue their state of `previous` without some of its elements, other than
+/// those of retired devices. Only such a processor knows its keys, so [`Manifest::list_losses`] cannot.
+pub(super) fn list_ended_elements(
+    (mesh, stages): (&Mesh, &[Arc<dyn Algorithm>]),
+    previous: &Manifest,
+    registry: &Registry,
+) -> Result<Vec<Loss>, PlanError> {
+    let (manifest, mut losses) = (mesh.get_manifest(), Vec::new());
+    for (spec, algorithm) in manifest.workflow.stages.iter().zip(stages) {
+        let is_built_in = spec.processor == "allotment" || spec.settings.contains_key(StageSpec::STORAGE_KEY);
+        let earlier_spec = find_same_stage(previous, spec).filter(|earlier| {
+            earlier.find_state_history().is_some_and(|history| spec.continues_series(history.first_manifest))
+        });
+        let Some((state, earlier_spec)) = algorithm.get_state().zip(earlier_spec).filter(|_| !is_built_in)
+        else {
+            continue;
+        };
+        let earlier_mesh = Mesh::new(previous.clone()).map_err(|error| PlanError::new(error.to_string()))?;
+        let earlier = (registry
+            .get_factory(earlier_spec)
+            .and_then(|factory| factory.build(&earlier_mesh, earlier_spec)))
+        .map_err(|error| PlanError::new(format!("in version {}: {error}", previous.version)))?;
+        let keys = BTreeSet::from_iter(
+            mesh.get_nodes().flat_map(|node| state.list_elements(mesh, node)).map(|element| element.key),
+        );
+        let names = BTreeSet::from_iter(manifest.devices.iter().map(|device| &device.name));
+        let remaining =
+            earlier_mesh.get_nodes().filter(|node| names.contains(&previous.devices[node.to_index()].name));
+        let mut elements = remaining
+            .flat_map(|node| earlier.get_state().map(|state| state.list_elements(&earlier_mesh, node)))
+            .flatten();
+        if let Some(element) = elements.find(|element| !keys.contains(&element.key)) {
+            let cause = format!(
+                "stored elements of stage {} end, such as that with the key {}",
+                spec.name, element.key
+            );
+            losses.push(Loss { name: format!("{}.elements", spec.name), cause });
+        }
+    }
+    Ok(losses)
 }
 
 /// Returns the report's line for the stage `spec` of `manifest`, if it has stored state. The line is true whether the mesh

@@ -6,15 +6,16 @@
 mod groups;
 mod inputs;
 mod rows;
+mod suspensions;
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::fmt;
 
 pub use self::groups::{GroupLimit, list_allotments};
-use super::{Manifest, StageSpec};
+use super::{Manifest, Setting, StageSpec};
 
 /// The most causes that an error message lists.
 const MAX_LISTED_COUNT: usize = 12;
@@ -103,46 +104,48 @@ fn list_state_losses(earlier: &Manifest, stage: &StageSpec, later: &Manifest) ->
     losses
 }
 
+/// Lists the parameters that `later` lacks, where a stage reads a new one in their place.
+fn list_renamed_parameters(earlier: &Manifest, later: &Manifest) -> Vec<Loss> {
+    let [earlier_names, names] = [earlier, later]
+        .map(|manifest| BTreeSet::from_iter(manifest.workflow.parameters.iter().map(|field| &field.name)));
+    let find_loss = |(stage, key, setting): (&StageSpec, &String, &Setting)| {
+        let successor = &later.workflow.stages[later.workflow.find_stage_index(&stage.name)?];
+        let (Setting::Text(name), Setting::Text(new_name)) = (setting, successor.settings.get(key)?) else {
+            return None;
+        };
+        let is_renamed = earlier_names.contains(name)
+            && !names.contains(name)
+            && names.contains(new_name)
+            && !earlier_names.contains(new_name);
+        let cause = format!("{new_name} replaces {name}, and drops a value that was set");
+        is_renamed.then(|| Loss { name: name.clone(), cause })
+    };
+    let stages = earlier.workflow.stages.iter();
+    let settings =
+        stages.flat_map(|stage| stage.settings.iter().map(move |(key, setting)| (stage, key, setting)));
+    settings.filter_map(find_loss).collect()
+}
+
 impl Manifest {
-    /// Lists what the switch from `earlier` to this manifest loses. Only an agent knows the `suspended_names`.
-    pub fn list_losses(&self, earlier: &Self, suspended_names: &[String]) -> Vec<Loss> {
+    /// Lists what the switch from `earlier` to this manifest loses. Only an agent knows the `suspension_items`.
+    pub fn list_losses(&self, earlier: &Self, suspension_items: &[String]) -> Vec<Loss> {
         let stages = earlier.workflow.stages.iter();
         let mut losses = Vec::from_iter(stages.flat_map(|stage| list_state_losses(earlier, stage, self)));
         losses.extend(groups::list_reassigned_caps(earlier, self));
-        losses.extend(self.list_ended_suspensions(earlier, suspended_names));
+        losses.extend(list_renamed_parameters(earlier, self));
+        losses.extend(suspensions::list_ended_suspensions(earlier, self, suspension_items));
         losses.extend(inputs::list_narrowings(earlier, self));
         losses
     }
 
     /// Refuses the [losses](Self::list_losses) that no plan after `earlier` has accepted.
-    pub fn check_losses(&self, earlier: &Self, suspended_names: &[String]) -> Result<(), UnacceptedLosses> {
-        let mut losses = self.list_losses(earlier, suspended_names);
-        losses.retain(|loss| !self.lineage.ancestry.has_accepted_since(&loss.name, earlier.version));
-        losses.is_empty().then_some(()).ok_or(UnacceptedLosses { earlier_version: earlier.version, losses })
+    pub fn check_losses(&self, earlier: &Self, suspension_items: &[String]) -> Result<(), UnacceptedLosses> {
+        self.check_consent(earlier, self.list_losses(earlier, suspension_items))
     }
 
-    /// Lists the suspended devices that would get water again: under their names, or under new names at their addresses.
-    fn list_ended_suspensions(&self, earlier: &Self, suspended_names: &[String]) -> Vec<Loss> {
-        let earlier_names = BTreeSet::from_iter(earlier.devices.iter().map(|device| &device.name));
-        let names = BTreeSet::from_iter(self.devices.iter().map(|device| &device.name));
-        let added = self.devices.iter().filter(|device| !earlier_names.contains(&device.name));
-        let added =
-            BTreeMap::from_iter(added.filter_map(|device| Some((device.address.as_ref()?, &device.name))));
-        let replaced_keys = self.lineage.replaced_keys.iter().map(|(key, _)| *key);
-        let keys = BTreeSet::from_iter(
-            replaced_keys.chain(self.devices.iter().map(|device| device.get_key_prefix())),
-        );
-        let suspended_names = BTreeSet::from_iter(suspended_names.iter().map(String::as_str));
-        let suspended =
-            earlier.devices.iter().filter(|device| suspended_names.contains(device.name.as_str()));
-        let losses = suspended.filter(|device| !keys.contains(&device.get_key_prefix())).filter_map(|device| {
-            let name = &device.name;
-            let successor = names.get(name).or_else(|| added.get(device.address.as_ref()?))?;
-            let cause = format!(
-                "the suspension of device {name} does not pass to the new device {successor}; suspend that after the switch"
-            );
-            Some(Loss { name: format!("{name}.suspension"), cause })
-        });
-        losses.collect()
+    /// Refuses those of `losses` that no plan after `earlier` has accepted.
+    pub fn check_consent(&self, earlier: &Self, mut losses: Vec<Loss>) -> Result<(), UnacceptedLosses> {
+        losses.retain(|loss| !self.lineage.ancestry.has_accepted_since(&loss.name, earlier.version));
+        losses.is_empty().then_some(()).ok_or(UnacceptedLosses { earlier_version: earlier.version, losses })
     }
 }
