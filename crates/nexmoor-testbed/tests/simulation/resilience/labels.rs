@@ -1,11 +1,11 @@
-//! The weak-node policies, and rounds whose answers repeat.
+//! The weak-node policies, rounds whose answers repeat, and outcomes that arrive late.
 
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{MEAN, SHARE, create_scenario, get_answer, list_ring_links, start_settled_mesh};
+use super::{MEAN, PERIOD_S, SHARE, create_scenario, get_answer, list_ring_links, start_settled_mesh};
 
 /// Device 12 has only the neighbors 0 and 6.
 #[test]
@@ -42,4 +42,61 @@ fn a_round_on_unchanged_inputs_settles_everywhere() {
         simulation.run_for(20.0);
         assert!(simulation.is_mesh_settled());
     }
+}
+
+/// Device 12 has the neighbors 0, 1 and 2 in a 3-robust mesh.
+#[test]
+fn a_device_is_weak_while_its_third_neighbor_or_link_is_down() {
+    for (kind, nodes) in [(FaultKind::Crash, vec![0]), (FaultKind::OneWayLink, vec![0, 12])] {
+        let ring = (0..12).flat_map(|node| [1, 2, 3].map(|step| (node, (node + step) % 12)));
+        let mut scenario = create_scenario(13, ring.chain([(0, 12), (1, 12), (2, 12)]));
+        scenario.deployment.workflow.policy.weak_nodes = WeakNodePolicy::AlwaysPartial;
+        let mut simulation =
+            start_settled_mesh(&scenario.add_fault(kind.clone(), nodes, 40.0, PERIOD_S + 70.0));
+        simulation.run_until(PERIOD_S + 60.0);
+        assert_eq!(get_answer(&simulation, 12, MEAN).reason, Some(Reason::WeakTopology), "{kind:?}");
+        simulation.run_until(2.0 * PERIOD_S + 30.0);
+        assert!(simulation.is_mesh_settled(), "{kind:?}");
+    }
+}
+
+/// Devices 10 and 11 are cut off, 10 before the second cycle's round and 11 after it. Three cycles later, 11 offers that round to 10.
+#[test]
+fn an_outcome_that_arrives_cycles_late_is_overdue() {
+    let isolate = |nodes: &[u32]| {
+        let sides = (0..12).map(NodeId).partition::<Vec<_>, _>(|node| nodes.contains(&node.0));
+        FaultKind::Partition { sides: vec![sides.0, sides.1], one_way: false }
+    };
+    let scenario = (create_scenario(12, list_ring_links(12)))
+        .add_fault(isolate(&[10]), 0..12, 40.0, 4.5 * PERIOD_S)
+        .add_fault(isolate(&[10, 11]), 0..12, 1.5 * PERIOD_S, 10.0 * PERIOD_S);
+    let mut simulation = start_settled_mesh(&scenario);
+    let first_round = get_answer(&simulation, 10, MEAN).round;
+    simulation.run_until(4.4 * PERIOD_S);
+    assert_eq!(get_answer(&simulation, 10, MEAN).reason, Some(Reason::RoundOverdue));
+    let has_settled = simulation.wait_until(0.5 * PERIOD_S, |mesh| mesh.is_settled(NodeId(10)));
+    let answer = get_answer(&simulation, 10, MEAN);
+    assert!(answer.round > first_round && !has_settled, "{answer:?}");
+}
+
+/// The outcome is in the socket of the paused agent, which reads it in a later cycle.
+#[test]
+fn an_outcome_that_a_paused_agent_reads_cycles_late_is_overdue() {
+    let scenario = create_scenario(13, list_ring_links(12).chain([(0, 12)]));
+    let mut simulation = start_settled_mesh(&scenario);
+    let first_round = get_answer(&simulation, 12, MEAN).round;
+    simulation.run_until(PERIOD_S);
+    simulation.set_link_quality([0, 12].map(NodeId), 0.0, 0.3);
+    assert!(simulation.wait_until(60.0, |mesh| get_answer(mesh, 0, MEAN).round > first_round));
+    let now_s = simulation.get_time_s();
+    let partition = FaultKind::Partition { sides: vec![vec![NodeId(0)], vec![NodeId(12)]], one_way: false };
+    for fault in [
+        Fault::new(FaultKind::Pause, [12], now_s, 3.5 * PERIOD_S),
+        Fault::new(partition, [0, 12], now_s + 10.0, 10.0 * PERIOD_S),
+    ] {
+        simulation.inject_fault(&fault).unwrap();
+    }
+    simulation.run_until(3.5 * PERIOD_S + 10.0);
+    let answer = get_answer(&simulation, 12, MEAN);
+    assert_eq!((answer.round > first_round, answer.reason), (true, Some(Reason::RoundOverdue)));
 }
