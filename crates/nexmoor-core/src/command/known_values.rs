@@ -20,7 +20,8 @@ use crate::{Manifest, Round};
 pub struct DecidedValue {
     /// The name of a parameter, or `None` for the list of suspended devices.
     pub key: Option<String>,
-    /// The round of the key's last change. It is `None` while the device awaits a log migration that changes the key.
+    /// The round of the key's last change. It is `None` while the device awaits a log migration that changes the key, or
+    /// the round that gives a version to a value of release 0.4.0.
     pub version: Option<u64>,
     /// Whether the operator has yet to sign the key after an epoch.
     pub is_unknown: bool,
@@ -29,6 +30,14 @@ pub struct DecidedValue {
     pub assignment: Option<Assignment>,
     /// The parameter's default while `assignment` was last in force.
     pub default: Option<f64>,
+}
+
+impl DecidedValue {
+    /// Returns whether release 0.4.0 or an earlier one has set the value, and no round has given it a version yet.
+    fn is_inherited(&self) -> bool {
+        let initial = Assignment::create_default(self.key.as_deref());
+        self.version == Some(0) && self.assignment.as_ref().is_some_and(|assignment| *assignment != initial)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,8 +72,11 @@ impl KnownValues {
         self.find_value(key).is_some_and(|value| value.is_unknown)
     }
 
+    /// Returns the highest version. An inherited value may have changed in any round up to the known one.
     pub fn get_latest_change(&self) -> Round {
-        Round(self.values.iter().filter_map(|value| value.version).max().unwrap_or(0))
+        let find_version =
+            |value: &DecidedValue| value.is_inherited().then_some(self.round.0).or(value.version);
+        Round(self.values.iter().filter_map(find_version).max().unwrap_or(0))
     }
 
     /// Returns the value of `key` as far as this disk has ever seen a decision.
@@ -171,7 +183,8 @@ impl KnownValues {
             let is_unknown = awaits_epoch || held.is_some_and(|value| value.is_unknown);
             DecidedValue {
                 key: key.map(Into::into),
-                version: keeps_version.then(|| self.get_version(key)),
+                version: (keeps_version && !held.is_some_and(DecidedValue::is_inherited))
+                    .then(|| self.get_version(key)),
                 is_unknown,
                 assignment: self.find_last_assignment(manifest, key),
                 default: held.and_then(|value| value.default),

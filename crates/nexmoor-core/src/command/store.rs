@@ -294,6 +294,7 @@ impl CommandStore {
         round: Round,
     ) -> OperatorValues {
         let mut values = decided.clone();
+        values.assign_inherited_versions(round);
         for command in &self.pending {
             if Some(command.log_id) == log_id && command.after_version < round.0 {
                 command.apply_change(manifest, &mut values, round);

@@ -195,3 +195,34 @@ fn a_survivor_offers_its_last_value_only_if_no_other_has_seen_a_later_change() {
         assert_eq!((value.is_unknown, value.version, value.assignment), (true, Some(100), expected));
     }
 }
+
+#[test]
+fn a_command_that_has_missed_a_change_under_an_earlier_release_is_refused() {
+    let (manifest, mut store) = (create_manifest(), CommandStore::default());
+    store.insert_submission(&manifest, &sign_quota(0, 20.0));
+    let state = build_next_state(&store, ParameterState::Inherited(7, 5.0), 9);
+    assert_eq!(state, ParameterState::Known(Round(9), Some(5.0)));
+    store.apply_decision(&manifest, Round(9), &build_values(state));
+    assert_eq!(store.get_status(&manifest).refused, [assign_quota(20.0)]);
+
+    let list = OperatorCommand::sign(&SigningKey::from([1; 32]), LOG_ID, 0, Assignment::Suspension(vec![]));
+    store.insert_command(&manifest, &list);
+    let suspended = NodeSet::from_iter([crate::NodeId(3)]);
+    let decided =
+        OperatorValues { suspension: SuspensionState::Inherited(7, 99), suspended, ..Default::default() };
+    let values = store.build_next_values(&manifest, Some(LOG_ID), &decided, Round(10));
+    assert_eq!((values.suspension.get_version(), values.suspended), (10, decided.suspended));
+}
+
+#[test]
+fn a_value_of_an_earlier_release_has_no_version_and_is_not_offered_after_a_later_round() {
+    let [mut outdated, current] = [(4, 20.0), (8, 5.0)].map(|(round, value)| {
+        let (manifest, mut store) = (create_manifest(), CommandStore::default());
+        store.apply_decision(&manifest, Round(round), &build_values(ParameterState::Inherited(round, value)));
+        assert_eq!(store.get_status(&manifest).values[0].version, None);
+        store
+    });
+    let loss = ValueLoss { round: Round(100), latest_change: current.get_latest_change() };
+    outdated.apply_decision(&create_manifest(), loss.round, &build_values(ParameterState::Unknown(loss)));
+    assert_eq!(outdated.get_status(&create_manifest()).values[0].assignment, None);
+}

@@ -1,7 +1,7 @@
 //! The operator's values as decisions and headers state them.
 //!
 //! The **version** of a value is the round of its last change, or 0. Releases up to 0.4.0 let the clients choose the
-//! versions. Those values keep their encoding, and have version 0.
+//! versions. Those values keep their encoding, and get the next round as their version before any command applies.
 
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -194,6 +194,20 @@ impl OperatorValues {
     /// Returns whether the operator has yet to sign a value after an epoch.
     pub fn has_unknown_values(&self) -> bool {
         self.suspension.is_unknown() || self.parameters.iter().any(|parameter| parameter.is_unknown())
+    }
+
+    /// Gives the version `round` to each value that an earlier release has set. Version 0 then means that a key has
+    /// never been set, so a command whose author has missed a change under that release does not apply.
+    pub(crate) fn assign_inherited_versions(&mut self, round: Round) {
+        for state in &mut self.parameters {
+            if let ParameterState::Inherited(_, value) = *state {
+                *state = ParameterState::Known(round, Some(value));
+            }
+        }
+        if matches!(self.suspension, SuspensionState::Inherited(..)) && self.suspension != Default::default()
+        {
+            self.suspension = SuspensionState::new(round);
+        }
     }
 
     /// Returns the state of the list for a header in which the devices `all_suspended` are suspended.
