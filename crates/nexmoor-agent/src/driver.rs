@@ -169,6 +169,7 @@ impl Driver {
                 let status = crate::api::report_status(self);
                 self.problem_monitor.check_status(now, &mut self.agent, status);
             }
+            self.expire_wildcard_address(now)?;
             let is_activation_due = self.agent.is_activation_due(now);
             if is_activation_due && self.agent.is_quiescent() {
                 self.activate_manifest()?;

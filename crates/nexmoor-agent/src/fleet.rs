@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -16,17 +16,17 @@ use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
 use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
 use nexmoor_core::manifest::{DecidedCouncil, DescentError, EpochRequired, SignedManifest, UnacceptedLosses};
 use nexmoor_core::stage::{Algorithm, Registry};
-use nexmoor_core::{Agent, AgentConfig, Instant, Manifest, Mesh};
+use nexmoor_core::{Agent, AgentConfig, Instant, Manifest, Mesh, NodeId};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::archive_files::read_archived_manifest;
 use crate::driver::Driver;
 use crate::operator_values::list_overridden_defaults;
 use crate::server::bind_links;
 use crate::types::{ManifestOptions, UpdateReport};
-use crate::udp::check_new_address;
+use crate::udp::{UdpLinks, check_new_address};
 use crate::verifier::SIGNATURE_CACHE_ENTRY_COUNT;
 use crate::{
     AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, DeviceName, FileError, Hooks, NoHooks,
@@ -35,6 +35,9 @@ use crate::{
 
 /// The wait before a failed write of a received manifest is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How long an agent that cannot bind the address of its installed manifest waits for a neighbor to offer a newer one.
+const WILDCARD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A manifest that this release can run.
 pub(crate) struct RunnableManifest {
@@ -246,6 +249,8 @@ pub(crate) struct Fleet {
     udp_address: Option<String>,
     /// The bound address, if it is the one in the manifest.
     pub bound_address: Option<SocketAddr>,
+    /// Whether the socket has the wildcard address in place of the one in the manifest.
+    has_wildcard_address: bool,
     /// Holds at most one task, so that an older manifest never overwrites a newer one.
     writes: JoinSet<StoreOutcome>,
     stored: Option<RunnableManifest>,
@@ -298,6 +303,7 @@ impl Fleet {
             directory: DeviceDirectory::new(&options.data_directory),
             udp_address: options.udp_address.clone(),
             bound_address: None,
+            has_wildcard_address: false,
             writes: JoinSet::new(),
             stored: None,
             failure: None,
@@ -314,13 +320,20 @@ impl Fleet {
         self.stored.as_ref().map(|manifest| &*manifest.mesh)
     }
 
-    /// Returns the newer of the installed and the stored manifest, and the damage if the stored one is unreadable.
+    /// Returns the newer of the installed and the stored manifest, and the damage if one of the two is unreadable.
     pub fn read_newest_manifest(
         &self,
         installed: &DeviceDirectory,
     ) -> Result<(RunnableManifest, Option<String>), ServerError> {
-        let (mut newest, mut damage) = (installed.read_signed_manifest(&self.identity.recovery_key)?, None);
-        let mut path = installed.get_manifest_path();
+        let key = &self.identity.recovery_key;
+        let (mut newest, mut path, mut damage) = match installed.read_signed_manifest(key) {
+            Ok(signed) => (signed, installed.get_manifest_path(), None),
+            Err(error) => {
+                let damage = format!("{error}, so the manifest in the data directory runs");
+                let stored = self.directory.read_signed_manifest(key).map_err(|_| error)?;
+                (stored, self.directory.get_manifest_path(), Some(damage))
+            }
+        };
         if self.directory.get_manifest_path().exists() {
             match self.directory.read_signed_manifest(&self.identity.recovery_key) {
                 Ok(stored) if stored.get_header().version > newest.get_header().version => {
@@ -342,6 +355,34 @@ impl Fleet {
         }
         let manifest = RunnableManifest::build(Arc::new(newest), &self.registry);
         Ok((manifest.map_err(|error| FileError::new(&path, error))?, damage))
+    }
+
+    /// Binds the socket of a starting agent. Without a stored manifest, the device may have had a new address since its
+    /// installation, so it listens on all addresses until its neighbors have had time to offer their manifest.
+    pub fn bind_first_links(
+        &mut self,
+        hooks: &dyn Hooks,
+        mesh: &Mesh,
+        node: NodeId,
+    ) -> Result<UdpLinks, ServerError> {
+        let result = bind_links(self.udp_address.clone(), hooks, mesh, node);
+        if let Err(error @ ServerError::Bind { address, cause, .. }) = &result
+            && cause.kind() == io::ErrorKind::AddrNotAvailable
+            && self.udp_address.is_none()
+            && self.directory.read_signed_manifest(&self.identity.recovery_key).is_err()
+            && let Ok(address) = address.parse::<SocketAddr>()
+            && let ip = if address.is_ipv4() {
+                IpAddr::from(Ipv4Addr::UNSPECIFIED)
+            } else {
+                Ipv6Addr::UNSPECIFIED.into()
+            }
+            && let Ok(links) = UdpLinks::bind(&SocketAddr::new(ip, address.port()).to_string())
+        {
+            warn!(%error, "the agent exits unless a neighbor offers a newer manifest within {WILDCARD_TIMEOUT:?}");
+            self.has_wildcard_address = true;
+            return Ok(links);
+        }
+        result
     }
 
     /// Returns the manifest under which `stored_state` was written, if the agent must run that until it switches to `newest`.
@@ -582,6 +623,29 @@ impl Driver {
         }
     }
 
+    fn rebind_links(&mut self, mesh: &Mesh, node: NodeId) -> Result<(), ServerError> {
+        // The new address may overlap the old one, so the old socket is closed first.
+        self.links.close_socket();
+        self.links = bind_links(None, &*self.hooks, mesh, node)?;
+        self.fleet.bound_address = self.fleet.bound_address.and(Some(self.links.get_local_address()));
+        self.fleet.has_wildcard_address = false;
+        Ok(())
+    }
+
+    /// Gives up the wildcard address of [`Fleet::bind_first_links`] if no newer manifest is on its way. It is an error if the
+    /// host still lacks the address of the running one.
+    pub fn expire_wildcard_address(&mut self, now: Instant) -> Result<(), ServerError> {
+        if self.fleet.has_wildcard_address
+            && now >= Instant(0) + WILDCARD_TIMEOUT
+            && self.agent.get_update_status().is_none()
+        {
+            self.rebind_links(&self.agent.get_mesh().clone(), self.get_node())?;
+            self.update_neighbors();
+            self.add_former_addresses();
+        }
+        Ok(())
+    }
+
     /// Replaces the agent with one that runs the stored manifest. It is an error if that retires this device.
     pub fn activate_manifest(&mut self) -> Result<(), ServerError> {
         let manifest = self.fleet.stored.take().ok_or(ServerError::StorageThread)?;
@@ -591,10 +655,7 @@ impl Driver {
         if self.fleet.udp_address.is_none()
             && address != self.hooks.get_address(self.get_mesh(), self.get_node())
         {
-            // The new address may overlap the old one, so the old socket is closed first.
-            self.links.close_socket();
-            self.links = bind_links(None, &*self.hooks, &mesh, node)?;
-            self.fleet.bound_address = self.fleet.bound_address.and(Some(self.links.get_local_address()));
+            self.rebind_links(&mesh, node)?;
         }
         self.agent.activate_manifest(config, self.get_now(), self.hooks.get_unix_time())?;
         self.hooks.configure_agent(&mut self.agent, &mesh, node);

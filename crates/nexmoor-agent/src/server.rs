@@ -143,7 +143,7 @@ impl AgentServer {
         };
         let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(running)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
-        let links = bind_links(options.udp_address.clone(), &hooks, &mesh, node)?;
+        let links = fleet.bind_first_links(&hooks, &mesh, node)?;
         if options.udp_address.is_none() && hooks.get_address(&mesh, node) == NoHooks.get_address(&mesh, node)
         {
             fleet.bound_address = Some(links.get_local_address());

@@ -3,6 +3,9 @@
 use std::fs;
 use std::net::UdpSocket;
 
+use nexmoor::agent::DeviceDirectory;
+use nexmoor_core::manifest::SignedManifest;
+
 use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
 
 #[tokio::test]
@@ -65,6 +68,35 @@ async fn read_version_after_return(mesh: &TestMesh, directory: &str) -> u32 {
 async fn read_version_after_move(moved: &[usize]) -> u32 {
     let (mesh, _agents) = move_devices(moved).await;
     read_version_after_return(&mesh, "device1").await
+}
+
+#[tokio::test]
+async fn a_wiped_device_whose_host_lacks_its_installed_address_fetches_the_manifest() {
+    let mesh = TestMesh::new(2);
+    let mut installed = mesh.plan.mesh.get_manifest().clone();
+    let (_, port) = installed.devices[1].address.as_deref().unwrap().rsplit_once(':').unwrap();
+    // No host has an address of this documentation range. Only device 1 runs this manifest, so no frame is sent there.
+    installed.devices[1].address = Some(format!("192.0.2.1:{port}").into());
+    let signed = SignedManifest::sign(&installed, &mesh.plan.operator_key, <[u8]>::len).unwrap();
+    DeviceDirectory::new(mesh.get_path("1")).write_manifest(signed.get_bytes()).unwrap();
+    let plan_directory = DeviceDirectory::new(mesh.get_path("plan"));
+    plan_directory.write_manifest(signed.get_bytes()).unwrap();
+    fs::copy(mesh.get_path("operator.key"), mesh.get_path("plan/operator.key")).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Manifest version 2");
+    fs::copy(plan_directory.get_manifest_path(), mesh.get_path("0/manifest.bin")).unwrap();
+    let agents = ["0", "1"].map(|name| mesh.start_device(name));
+    agents[1].wait_for_status(|status| status.manifest_version == 2).await;
+    mesh.start_mesh("plan", &agents[0]);
+    agents[1].submit_moisture(0.25).await;
+}
+
+#[tokio::test]
+async fn a_device_with_a_damaged_installed_manifest_runs_the_stored_one() {
+    let (mesh, mut agents) = move_devices(&[0]).await;
+    agents[0].kill_process();
+    fs::write(mesh.get_path("device0/manifest.bin"), "damaged").unwrap();
+    let status = mesh.start_device("device0").client.get_status().await.unwrap();
+    assert!(status.manifest_version == 2 && has_problem(&status, "storage_damaged"));
 }
 
 #[tokio::test]
