@@ -8,6 +8,6 @@ Found by a model tester by reading. After `Old Mil` became `Old Mill`, `plan` re
 
 **Not chosen.** Keeping the former name unasked would also pass a value to a farm that was split or merged.
 
-**Test.** `a_respelled_group_needs_a_parameter_name`. A second model saw it fail without the fix. `nexmoor plan` accepted such files without the fix, and refuses them with it.
+**Test.** `a_respelled_group_needs_a_parameter_name`, which [a later fix](renamed_parameter_refills_allotment.md) has replaced. A second model saw it fail without the fix. `nexmoor plan` accepted such files without the fix, and refuses them with it.
 
 **Cost.** The planner does not know whether a value was set, so it also asks when none was.

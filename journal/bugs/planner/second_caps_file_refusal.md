@@ -6,6 +6,6 @@ Found by a model tester with `nexmoor plan`, as a regression of the refusal of a
 
 **Fix.** A stage's check leaves out the caps of the later stages.
 
-**Test.** `an_added_cap_replaces_no_cap_of_a_later_stage`, which failed before.
+**Test.** `an_added_cap_replaces_no_cap_of_a_later_stage`, which failed before. [A later fix](../fleet/K39.md) has replaced that check and its test.
 
 **Cost.** A cap that one plan both respells and moves to an earlier stage is not noticed.
