@@ -8,8 +8,8 @@
 use alloc::vec;
 use alloc::vec::Vec;
 
-use crate::manifest::MAX_NEIGHBOR_COUNT;
-use crate::{Mesh, NodeId};
+use crate::manifest::{MAX_NEIGHBOR_COUNT, WeakNodePolicy};
+use crate::{Mesh, NodeId, Reason};
 
 /// The largest seed that is checked by enumerating its subsets.
 const MAX_SEED_SIZE: u32 = 8;
@@ -26,6 +26,23 @@ pub fn find_robust_nodes(mesh: &Mesh, removed: &[NodeId]) -> Vec<bool> {
         }
     }
     regions.largest_region.iter().map(|region| region.size > 0).collect()
+}
+
+/// Returns, for each device, why the `weak_nodes` policy keeps its answers partial in a round with these lists.
+/// A device may know of a further cause, which it states to the ledger itself.
+pub fn list_weaknesses(mesh: &Mesh, excluded: &[NodeId], suspended: &[NodeId]) -> Vec<Option<Reason>> {
+    let mut reasons = vec![None; mesh.get_node_count()];
+    match mesh.get_policy().weak_nodes {
+        WeakNodePolicy::SettleIfVerified => {}
+        WeakNodePolicy::AlwaysPartial => reasons.fill(Some(Reason::WeakTopology)),
+        WeakNodePolicy::PartialIfExposed => (excluded.iter().flat_map(|node| mesh.get_neighbors(*node)))
+            .for_each(|neighbor| reasons[neighbor.node.to_index()] = Some(Reason::CorruptNeighbor)),
+    }
+    if reasons.iter().any(Option::is_some) {
+        let robustness = find_robust_nodes(mesh, &[excluded, suspended].concat());
+        reasons.iter_mut().zip(robustness).for_each(|(reason, is_robust)| _ = reason.take_if(|_| is_robust));
+    }
+    reasons
 }
 
 /// Orders regions by size. A size of 0 stands for no region.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nexmoor_core::archive::{DeviceResult, ReplayError, RoundReplay};
 use nexmoor_core::manifest::WeakNodePolicy;
-use nexmoor_core::robustness::find_robust_nodes;
+pub use nexmoor_core::robustness::list_weaknesses;
 use nexmoor_core::{Mesh, NodeId, Reason};
 use serde::{Deserialize, Serialize};
 
@@ -105,22 +105,6 @@ impl DeviceRow {
                 Some(Reason::CorruptNeighbor | Reason::WeakTopology | Reason::RoundOverdue)
             )
     }
-}
-
-/// Returns, for each device, why the `weak_nodes` policy keeps its answers partial in a round with these lists.
-pub fn list_weaknesses(mesh: &Mesh, excluded: &[NodeId], suspended: &[NodeId]) -> Vec<Option<Reason>> {
-    let mut reasons = vec![None; mesh.get_node_count()];
-    match mesh.get_policy().weak_nodes {
-        WeakNodePolicy::SettleIfVerified => {}
-        WeakNodePolicy::AlwaysPartial => reasons.fill(Some(Reason::WeakTopology)),
-        WeakNodePolicy::PartialIfExposed => (excluded.iter().flat_map(|node| mesh.get_neighbors(*node)))
-            .for_each(|neighbor| reasons[neighbor.node.to_index()] = Some(Reason::CorruptNeighbor)),
-    }
-    if reasons.iter().any(Option::is_some) {
-        let robustness = find_robust_nodes(mesh, &[excluded, suspended].concat());
-        reasons.iter_mut().zip(robustness).for_each(|(reason, is_robust)| _ = reason.take_if(|_| is_robust));
-    }
-    reasons
 }
 
 /// Replaces the weakness of each device that accuses a neighbor, which that device treats like an excluded one. An accusation

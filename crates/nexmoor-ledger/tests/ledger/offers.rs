@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use nexmoor_core::manifest::{Link, WeakNodePolicy};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::find_allocation_stage;
 use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
@@ -165,6 +166,35 @@ fn the_neighbor_of_a_corrupt_leaf_is_held_back() {
         (&simulation.get_mesh().get_manifest().workflow, simulation.get_first_cycle() + 2);
     let devices = file.open_ledger().read_cycle(workflow, cycle).unwrap().1;
     assert_eq!(devices[neighbor.to_index()].reason, Some(Reason::CorruptNeighbor));
+}
+
+/// Device 12 has the planned neighbors 0, 1 and 2 in a 3-robust mesh, or only 0 and a standby link to 6.
+#[test]
+fn a_device_that_a_dead_or_a_corrupt_standby_neighbor_holds_back_has_no_released_water() {
+    for has_standby_link in [false, true] {
+        let mut scenario = build_short_scenario(13, 4, 60.0);
+        let template = scenario.deployment.links[0];
+        let build_link = |(first, second): (u32, u32)| Link {
+            nodes: [first.min(second), first.max(second)].map(NodeId),
+            ..template
+        };
+        let ring = (0..12).flat_map(|node| [1, 2, 3].map(|step| (node, (node + step) % 12)));
+        let spokes = (0..if has_standby_link { 1 } else { 3 }).map(|node| (node, 12));
+        scenario.deployment.links = ring.chain(spokes).map(build_link).collect();
+        let (kind, node) = if has_standby_link {
+            scenario.deployment.standby_links.push(build_link((6, 12)));
+            (FaultKind::CorruptFirmware(FirmwareMode::Nan), 6)
+        } else {
+            scenario.deployment.workflow.policy.weak_nodes = WeakNodePolicy::AlwaysPartial;
+            (FaultKind::Crash, 1)
+        };
+        let (simulation, file) =
+            record_scenario(&scenario.add_fault(kind, [node], 50.0, 900.0), 130.0..235.0);
+        let offered = list_offered_devices(&simulation, 2);
+        assert!(!offered.is_empty() && !offered.contains(&NodeId(12)), "{offered:?}");
+        let released = list_released_devices(&file, &simulation, 2).unwrap();
+        assert!(released.is_subset(&offered), "{has_standby_link}: {released:?}");
+    }
 }
 
 #[test]
