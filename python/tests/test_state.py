@@ -29,11 +29,10 @@ FARMS = {node: list(ALLOTMENTS_M3)[node // 3] for node in GRAPH}
 MATRIX = networkx.laplacian_matrix(GRAPH).toarray() + numpy.identity(len(GRAPH)) / 2
 
 
-def start_mesh():
+def start_mesh(resets: str = f"every {PERIOD_S * RESET_CYCLE_COUNT}s") -> nexmoor.LocalMesh:
     graph = GRAPH.copy()
     networkx.set_node_attributes(graph, FARMS, "farm")
     networkx.set_edge_attributes(graph, 2.0, "delay_ms")
-    resets = f"every {PERIOD_S * RESET_CYCLE_COUNT}s"
     settings = {
         "period": f"{PERIOD_S}s",
         "allocation.curtail": f"{{ by = 'previous.groundwater', zero_at = {ZERO_AT_M}, full_at = {FULL_AT_M} }}",
@@ -200,6 +199,32 @@ def test_a_blackout_during_a_manifest_update_keeps_the_heads_and_the_balances():
         cycle = mesh.agents[0].get_schedule().get_cycle(time.time()) + 1
         for stage in "allocation", "groundwater", "balance":
             assert mesh.agents[0].wait_for_binding_answer(stage, min_cycle=cycle).is_settled
+
+
+def test_a_rotation_of_the_operator_key_keeps_the_quota_the_heads_and_the_balances() -> None:
+    with start_mesh(resets="never") as mesh:
+        agent, plan_directory = mesh.agents[8], mesh.operator_key_path.parent
+        values = {"moisture": 0.3, "priority": 1, "min_m3": MINIMUM_M3, "max_m3": DEMAND_M3}
+        for device in mesh.agents.values():
+            device.submit_input(values, timeout_s=60)
+        mesh.set_parameter("quota_m3", 1000)
+
+        def wait_for_next_answers() -> dict[str, nexmoor.Answer]:
+            cycle = agent.get_schedule().get_cycle(time.time()) + 1
+            stages = "allocation", "groundwater", "balance"
+            return {stage: agent.wait_for_binding_answer(stage, min_cycle=cycle) for stage in stages}
+
+        wait_for_next_answers()
+        before = wait_for_next_answers()
+        agent_option = "--agent", agent.address
+        run_command("rotate-key", "operator", plan_directory, *agent_option)
+        run_command("update-manifest", plan_directory, "--wait", *agent_option)
+        after = wait_for_next_answers()
+        assert all(answer.is_settled for answer in after.values())
+        assert after["allocation"].parameters["quota_m3"] == 1000
+        # The initial values would give the whole allotment.
+        assert after["balance"].groups["south"] < before["balance"].groups["south"]
+        assert after["balance"].round > 10**9
 
 
 def test_a_stuck_sensor_is_reported_and_its_farm_mean_replaces_it():

@@ -32,15 +32,17 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         Reason::MissingDevices => (
             "The missing devices may hold acknowledged inputs that no reachable device has, or too few devices are present.",
             "Restore their power and radio, submit again at those that report input_conflict, or drop their inputs with `nexmoor suspend DEVICE...` or \
-             `nexmoor suspend --farm FARM`.",
+             `nexmoor suspend --farm FARM`. If the workflow has stored state and no holder of their region's table returns, \
+             plan a new epoch that declares them lost.",
         ),
         Reason::NoContributors => ("No device has an input.", "Submit an input with `nexmoor submit`."),
         Reason::MissingParameter => {
             ("A parameter that this stage needs has no value.", "Set it with `nexmoor set-parameter`.")
         }
         Reason::UnknownValues => (
-            "A new epoch has made the parameters and suspensions unknown, since lost devices may have acknowledged others.",
-            "Check them in `nexmoor status`, and run `nexmoor update-manifest PLAN --keep-values`. Or set them with \
+            "Lost devices may have acknowledged other parameters and suspensions, or bound a later cycle than the stored state includes.",
+            "Check the values in `nexmoor status`, and run `nexmoor update-manifest PLAN --keep-values`, which also \
+             continues the state. Or set them with \
              `nexmoor set-parameter` and `nexmoor suspend --replace`, and pass --reset-values for the rest.",
         ),
         Reason::StatePending => (
@@ -48,7 +50,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             "Wait for the next round. If this lasts, restore the devices that are absent.",
         ),
         Reason::StateLost => (
-            "The state that this stage reads is lost, as after a new epoch, the loss of a region, or a failure of the stage.",
+            "The state that this stage reads is lost, as after the loss of every disk that held a region's part, or a failure of the stage.",
             "Write the current state into the initial values of the stage that the detail names, raise its state_version, \
              and run `nexmoor plan` and `nexmoor update-manifest`.",
         ),

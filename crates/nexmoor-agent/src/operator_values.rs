@@ -90,22 +90,30 @@ pub(crate) fn find_value_problems(report: &OperatorReport, is_catching_up: bool)
     problems
 }
 
-/// Returns whether the switch from `running` to `next` makes every value unknown.
+/// Returns whether the switch from `running` to `next` starts an epoch, which may make every value unknown.
 pub(crate) fn has_new_epoch(running: &Manifest, next: &Manifest) -> bool {
     next.lineage.epoch.is_some_and(|epoch| epoch.first_version > running.version)
 }
 
-/// Describes each default that `next` changes in vain, since a decided or pending value would stay in force. After an
-/// epoch none does, and [`CommandStatus::changed_defaults`] keeps `--keep-values` from signing it again.
+/// Describes each default that `next` changes in vain, since a decided or pending value would stay in force. A new operator
+/// key is never refused, since a thief of the former one can set any value.
 pub(crate) fn list_overridden_defaults(
     status: &CommandStatus,
     running: &Manifest,
     next: &Manifest,
 ) -> Vec<String> {
-    if has_new_epoch(running, next) || next.lineage.parameter_history.drops_values_of(running.version) {
+    if next.get_generation() > running.get_generation()
+        || next.lineage.parameter_history.drops_values_of(running.version)
+    {
         return Vec::new();
     }
-    let decided = status.values.iter().filter(|value| !value.is_unknown).flat_map(|value| &value.assignment);
+    // An epoch may follow a log that decides no command any more.
+    let is_replaced = |value: &DecidedValue| {
+        has_new_epoch(running, next)
+            && status.pending.iter().any(|command| command.get_key() == value.key.as_deref())
+    };
+    let decided = status.values.iter().filter(|value| !value.is_unknown && !is_replaced(value));
+    let decided = decided.flat_map(|value| &value.assignment);
     let describe_override = |assignment: &Assignment| {
         let Assignment::Parameter(name, Some(value)) = assignment else { return None };
         let [before, after] = [running, next]

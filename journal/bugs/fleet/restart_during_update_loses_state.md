@@ -37,6 +37,8 @@ The wait has no bound, and needs none: the operator's way to end it is the same 
 
 ## What is left
 
+This section and the next describe the first fixes. [A later one](late_device_ends_handover.md) closes these cases, and [an epoch keeps the state](epoch_loses_state.md).
+
 While the old log is stopped and unsaved, a device can still switch, and its neighbors follow once their timers have expired. The answers are then `state_lost`, which names the remedy, and none is wrong.
 That takes a manifest that is submitted during the outage, a corrupt device, or the loss of the old manifest's file. The first is deliberate: such a manifest may be the only repair of a log whose state is saved, and a device outside the committees cannot tell the two cases apart.
 

@@ -104,14 +104,16 @@ impl Agent {
                 next.keeps_state_of(mesh.get_manifest())
                     && can_follow_council(mesh, next, agent.get_node(), council)
             });
+            // The manifest may be the repair of a log that has never started.
+            let has_log_begun =
+                agent.is_manifest_decided() && agent.protocol.runtime.store.get_state().has_joined_log();
             // The operator hands a manifest to a device without neighbors because none of its present links serves.
             if is_submitted && !agent.slots.neighbors.iter().any(|node| agent.is_neighbor_responsive(*node)) {
                 agent.distribution.cancel_state_handover();
-            } else if has_handover && !is_abandoned {
+            } else if has_handover && !is_abandoned && has_log_begun {
                 agent.distribution.set_state_handover(match is_resumed {
                     true => StateHandover::Resumed,
-                    false if agent.is_log_running(now) => StateHandover::Running,
-                    false => StateHandover::Stopped,
+                    false => StateHandover::Started,
                 });
             }
             agent.protocol.runtime.environment.request_pass();
@@ -282,9 +284,20 @@ impl Agent {
         self.slots.links.set_key_notices(manifest.version, manifest.version > 1 && is_adopted);
     }
 
+    /// Passes on that the earlier logs have saved the stages' state. A decision of the running log shows that too.
+    pub(super) fn update_saved_state_version(&mut self) {
+        let manifest = self.get_mesh().get_manifest();
+        let has_ended_logs =
+            manifest.version > 1 && manifest.workflow.has_state() && self.is_manifest_decided();
+        let stored_version = self.protocol.runtime.get_device_state().saved_state_version;
+        let own_version = stored_version.max(if has_ended_logs { manifest.version } else { 0 });
+        let version = self.distribution.share_saved_version(own_version);
+        self.protocol.runtime.store.modify_state_lazily().device.saved_state_version = version;
+    }
+
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
-        let is_saving = self.distribution.get_state_handover().is_some_and(|handover| {
+        let is_saving = self.distribution.get_state_handover().is_some() && {
             let (proposal, outcome) = (
                 self.protocol.runtime.get_latest_proposal(),
                 self.protocol.participant.outcomes.get_latest(),
@@ -293,9 +306,8 @@ impl Agent {
                 outcome.is_some_and(|view| view.evaluator.header.round <= proposal.round)
                     && self.is_log_running(now)
             };
-            proposal.find_unsaved_round(None).is_some()
-                || (handover != StateHandover::Stopped && !has_latest_decision())
-        });
+            proposal.find_unsaved_round(None).is_some() || !has_latest_decision()
+        };
         self.distribution.is_activation_due(now, &self.slots.links, is_saving)
     }
 
@@ -349,6 +361,10 @@ impl Agent {
         now: Instant,
         unix_time: Duration,
     ) -> Result<(), StartError> {
+        if self.distribution.get_state_handover().is_some() {
+            let device = &mut self.protocol.runtime.store.modify_state_lazily().device;
+            device.saved_state_version = config.mesh.get_manifest().version;
+        }
         let Runtime { store, environment, .. } = &self.protocol.runtime;
         let config = AgentConfig { stored_state: Some(store.get_state().encode(environment)), ..config };
         let mut successor = Self::from_config(config, now, unix_time)?;

@@ -6,13 +6,12 @@ use alloc::vec::Vec;
 use crate::manifest::Committee;
 use crate::{Manifest, Mesh, NodeId};
 
-/// How the running log stood when this device stored a manifest that continues its state.
+/// When this device has stored a manifest that continues the state of the running log. That log may decide a binding round
+/// of which an outage keeps this device unaware.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum StateHandover {
-    /// It was deciding, so it may decide a binding round of which an outage keeps this device unaware.
-    Running,
-    /// It had stopped, and the manifest may be its repair.
-    Stopped,
+    /// This boot has stored it.
+    Started,
     /// An earlier boot has stored the manifest, so the other devices may switch at any time.
     Resumed,
 }

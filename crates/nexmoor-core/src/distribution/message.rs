@@ -28,6 +28,8 @@ pub enum TransferMessage {
     Conflict { version: u32, summary: ManifestSummary },
     /// From one new device to another: a device of an earlier manifest has switched to `version`.
     Adoption { version: u32 },
+    /// The logs of the manifests before `version` have saved the stages' state, and bind no further cycle.
+    StateSaved { version: u32 },
 }
 
 impl TransferMessage {
@@ -49,6 +51,7 @@ impl TransferMessage {
             Self::Chunk { slot, .. } => ((3, *slot), Priority::Background),
             Self::Conflict { .. } => ((4, 0), Priority::Normal),
             Self::Adoption { .. } => ((5, 0), Priority::Normal),
+            Self::StateSaved { .. } => ((6, 0), Priority::Normal),
         };
         (Digest::compute::<(u8, u8)>("transfer slot", &key).to_short(), priority)
     }

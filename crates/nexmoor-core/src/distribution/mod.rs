@@ -44,7 +44,10 @@ const BUDGET_PERIOD: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum UpdateError {
-    #[error("the manifest has version {version}; this device already has version {known_version}")]
+    #[error(
+        "the manifest has version {version}; this device already has version {known_version}. If the plan directory is an \
+         older copy, save `GET /v1/archive/manifest` of a running agent as manifest.bin in it, and repeat the change from it"
+    )]
     OlderVersion { version: u32, known_version: u32 },
     #[error(
         "this device has another manifest with version {0}; save `GET /v1/archive/manifest` of a running agent as \
@@ -86,6 +89,8 @@ struct Peer {
     summary: Option<ManifestSummary>,
     /// Whether it has been sent [`TransferMessage::Adoption`] in this session, or has sent that.
     knows_adoption: bool,
+    /// The highest [`TransferMessage::StateSaved`] that it has sent or has been sent in this session.
+    saved_state_version: u32,
 }
 
 enum Phase {
@@ -135,6 +140,8 @@ pub(crate) struct Distribution {
     summary: Option<ManifestSummary>,
     /// Whether a device of an earlier manifest is known to have switched to `running`.
     is_adopted: bool,
+    /// The highest [`TransferMessage::StateSaved`] that this device knows.
+    saved_state_version: u32,
     update: Option<Update>,
     peers: Vec<Peer>,
     next_report: Instant,
@@ -151,6 +158,7 @@ impl Distribution {
             running: config.signed_manifest.clone(),
             summary: None,
             is_adopted: false,
+            saved_state_version: 0,
             update: None,
             peers: vec![Peer::default(); config.mesh.get_peers(config.node).len()],
             next_report: Instant(0),
@@ -210,6 +218,7 @@ impl Distribution {
             has_conflict: false,
             summary: None,
             knows_adoption: false,
+            saved_state_version: 0,
             has_reconnected: true,
             ..self.peers[peer]
         };
@@ -243,6 +252,20 @@ impl Distribution {
             }
         }
         self.is_adopted
+    }
+
+    /// Unites `own_version` with the neighbors' [`TransferMessage::StateSaved`], tells the others, and returns the result.
+    pub fn share_saved_version(&mut self, own_version: u32) -> u32 {
+        let reported = self.peers.iter().map(|peer| peer.saved_state_version).max().unwrap_or(0);
+        let version = own_version.max(reported.min(self.get_newest_header().version));
+        for (index, peer) in
+            self.peers.iter_mut().enumerate().filter(|(_, peer)| peer.saved_state_version < version)
+        {
+            peer.saved_state_version = version;
+            self.outbox.push((index, TransferMessage::StateSaved { version }));
+        }
+        self.saved_state_version = version;
+        version
     }
 
     /// Returns whether the newest manifest starts without the running council.
@@ -334,6 +357,10 @@ impl Distribution {
             }
             TransferMessage::Adoption { version } if version == running.version => {
                 (self.is_adopted, self.peers[peer].knows_adoption) = (true, true);
+            }
+            TransferMessage::StateSaved { version } => {
+                let peer = &mut self.peers[peer];
+                peer.saved_state_version = peer.saved_state_version.max(version);
             }
             TransferMessage::Progress { running_version, version, chunk_count } => {
                 let peer = &mut self.peers[peer];
@@ -435,12 +462,15 @@ impl Distribution {
     /// Returns whether the delay has passed, or the mesh has visibly switched: two neighbors, of which at most one
     /// is corrupt, or all responsive ones run the new manifest. The unverified link counts only if no other responds.
     ///
-    /// While the log may be saving a state that the manifest continues, the delay does not suffice, however long an
-    /// outage stops the log. That device follows a neighbor instead, since only committee members learn that the state is saved.
+    /// A device whose log `is_saving` a state that the manifest continues waits for [`TransferMessage::StateSaved`], however
+    /// long an outage stops that log. A neighbor's switch does not suffice, since that neighbor may have had no way to wait.
     pub fn is_activation_due(&self, now: Instant, links: &Links, is_saving: bool) -> bool {
         let Some(UpdateStatus { version, activation_time: Some(time), .. }) = self.get_status() else {
             return false;
         };
+        if is_saving && self.saved_state_version <= self.running.get_header().version {
+            return false;
+        }
         let mut responsive = Vec::from_iter((0..self.peers.len()).filter(|peer| links.is_responsive(*peer)));
         if responsive.len() > 1 {
             responsive.retain(|peer| Some(*peer) != links.get_unverified_index());
@@ -448,12 +478,9 @@ impl Distribution {
         let switched_count =
             responsive.iter().filter(|peer| self.peers[**peer].running_version == version).count();
         // Until the log stops binding, it must not follow the devices that have been installed with the new manifest.
-        let max_count = match is_saving {
-            true if time <= now => 1,
-            false if self.get_hold_time().is_zero() || self.is_binding_held(now) => 2,
-            _ => usize::MAX,
-        };
-        (time <= now && !is_saving) || switched_count >= responsive.len().clamp(1, max_count)
+        let max_count =
+            if self.get_hold_time().is_zero() || self.is_binding_held(now) { 2 } else { usize::MAX };
+        time <= now || switched_count >= responsive.len().clamp(1, max_count)
     }
 
     /// Sends the requests and reports that are due, and sets the next timeout.

@@ -12,23 +12,24 @@ use crate::manifest::StateHistory;
 use crate::wire::StateStatus;
 use crate::{Round, ZoneId};
 
-/// The states of the earlier log, each of which includes its last binding round.
-pub(crate) enum StateSources<'a> {
-    /// Some table is lost, or may lack a binding round.
-    Lost,
-    /// The state of the region that has had the same devices and elements, unless its table has had none.
-    SameRegion(Option<&'a RegionState>),
-    /// The state of every table that has had one.
-    AllRegions(Vec<&'a RegionState>),
+/// The states of the earlier log, which include the same binding rounds.
+pub(crate) struct StateSources<'a> {
+    /// The manifest version of that log, or 0 if there has been none.
+    pub log_version: u32,
+    /// Whether `states` is that of the region that has had the same devices and elements. Otherwise it has every region's.
+    pub is_same_region: bool,
+    /// Tables of the first manifest have no state before its first binding round, nor have those of a stateless workflow.
+    pub states: Vec<&'a RegionState>,
 }
 
-/// Moves the elements of `earlier` to the devices of `series` that hold their keys now.
+/// Moves the elements of `earlier` to the devices of `series` that hold their keys now. Returns whether `earlier` has
+/// every key of a [`Stateful`](crate::stage::Stateful) stage.
 fn move_elements(
     environment: &Environment,
     (stage_index, region): (usize, ZoneId),
     earlier: &[&Series],
     series: &mut Series,
-) {
+) -> bool {
     let (mesh, stage) = (&*environment.mesh, environment.stages[stage_index].get_state());
     let additive = stage.filter(|stage| stage.is_additive());
     let mut values = BTreeMap::<u64, f64>::new();
@@ -57,35 +58,43 @@ fn move_elements(
             *value = if additive.is_none() || holders.contains(&(*node, *key)) { values[key] } else { 0.0 };
         }
     }
+    stage.is_none() || series.devices.iter().flatten().all(|(key, _)| values.contains_key(key))
 }
 
-/// Returns the state of the first table of `region`, or `None` if the workflow has no state.
+/// Returns the state of the first table of `region`, or `None` if the workflow has no state. Without `sources`, every
+/// state that the manifest continues is lost.
 pub(crate) fn derive_state(
     environment: &Environment,
     region: ZoneId,
-    sources: &StateSources<'_>,
+    sources: Option<&StateSources<'_>>,
 ) -> Option<RegionState> {
     let manifest = environment.mesh.get_manifest();
     let derive_series = |(stage_index, history): (usize, StateHistory)| {
         let (spec, mut series) =
             (&manifest.workflow.stages[stage_index], create_series(environment, stage_index, region));
         let lost = Series::new(spec, StateStatus::Lost, Vec::new());
-        let states = match sources {
+        let StateSources { log_version, is_same_region, states } = match sources {
             _ if history.first_manifest == manifest.version => return series,
-            StateSources::Lost => return lost,
-            StateSources::SameRegion(state) => state.as_slice(),
-            StateSources::AllRegions(states) => states,
+            None => return lost,
+            Some(sources) => sources,
         };
         let earlier = Vec::from_iter(states.iter().filter_map(|state| state.find_series(spec)));
+        // The earlier log may be that of a manifest which this one does not descend from, as after the theft of a key.
+        let expects_all_keys =
+            history.layout_manifest <= *log_version && (*log_version > 1 || !states.is_empty());
         if states.iter().any(|state| state.series.is_empty())
             || earlier.iter().any(|series| series.status == StateStatus::Lost)
+            || (expects_all_keys && earlier.is_empty())
         {
             return lost;
         }
-        if let (StateSources::SameRegion(_), Some(same)) = (sources, earlier.first()) {
+        if let Some(same) = earlier.first().filter(|_| *is_same_region) {
             return Series::clone(same);
         }
-        move_elements(environment, (stage_index, region), &earlier, &mut series);
+        let has_all_keys = move_elements(environment, (stage_index, region), &earlier, &mut series);
+        if expects_all_keys && !has_all_keys {
+            return lost;
+        }
         let mut statuses = earlier.iter().map(|series| series.status);
         Series {
             status: statuses.find(|status| *status != StateStatus::Initial).unwrap_or_default(),

@@ -71,8 +71,9 @@ impl Series {
 impl RegionState {
     /// Returns the state of the stage `spec`, even a lost one.
     pub(crate) fn find_series(&self, spec: &StageSpec) -> Option<&Series> {
-        let first_manifest = spec.find_state_history()?.first_manifest;
-        self.series.iter().find(|series| series.stage == spec.name && series.first_manifest == first_manifest)
+        self.series
+            .iter()
+            .find(|series| series.stage == spec.name && spec.continues_series(series.first_manifest))
     }
 
     /// Returns what a summary states.

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::feedback::StateSources;
 use crate::table::{Entry, EntryInput, Table};
-use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan, RecordVersion};
+use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan, RecordVersion, StatePlan};
 use crate::{Mesh, NodeId, Round};
 
 /// The most holders of one table, and the most copies that one entry follows from. A region has at most 24 site members,
@@ -23,6 +23,7 @@ pub(super) fn is_plan_bounded(mesh: &Mesh, plan: &DerivationPlan) -> bool {
         copies.map(|copies| copies.tables.len().max(1)).sum::<usize>()
     };
     plan.locations.iter().all(|(_, holders)| holders.is_within(mesh) && holders.get_count() <= MAX_COPY_COUNT)
+        && plan.state.as_ref().is_none_or(|state| state.tables.len() <= MAX_COPY_COUNT)
         && mesh.get_zone_nodes(plan.region).iter().all(|node| count_copies(node) <= MAX_COPY_COUNT)
 }
 
@@ -36,8 +37,8 @@ pub(super) fn omit_recovered_copies(mesh: &Mesh, plan: &DerivationPlan) -> Optio
             (copies.tables, copies.is_withheld) = (Vec::new(), true);
         }
     }
-    plan.locations
-        .retain(|(id, _)| plan.copies.iter().flat_map(|copies| &copies.tables).any(|ids| ids.contains(id)));
+    let ids = BTreeSet::from_iter(plan.list_table_ids());
+    plan.locations.retain(|(id, _)| ids.contains(id));
     plan.copies.iter().any(|copies| copies.is_withheld).then_some(plan)
 }
 
@@ -111,21 +112,14 @@ fn select_recovered(copies: Vec<Vec<Entry>>, witness_count: u8) -> Entry {
     Entry { is_unknown: true, ..entry }
 }
 
-/// Returns the states that `plan` names. Its tables must be in `tables`.
+/// Returns the states that `plan` names, or `None` if the state is lost. Its tables must be in `tables`.
 pub(super) fn list_state_sources<'a>(
     plan: &DerivationPlan,
     tables: &'a BTreeMap<Digest, Arc<CarriedTable>>,
-) -> StateSources<'a> {
-    let find_state =
-        |copies: &Copies| Some(&**tables.get(copies.tables.first()?.first()?)?.table.get_states().last()?);
-    let moved = Vec::from_iter(plan.copies.iter().filter(|copies| copies.devices.is_empty()));
-    if plan.copies.iter().any(|copies| copies.agreement.is_none()) {
-        StateSources::Lost
-    } else if moved.is_empty() {
-        StateSources::SameRegion(plan.copies.first().and_then(find_state))
-    } else {
-        StateSources::AllRegions(moved.into_iter().filter_map(find_state).collect())
-    }
+) -> Option<StateSources<'a>> {
+    let StatePlan { log_version, is_same_region, tables: ids } = plan.state.as_ref()?;
+    let states = ids.iter().filter_map(|id| Some(&**tables[id].table.get_states().last()?)).collect();
+    Some(StateSources { log_version: *log_version, is_same_region: *is_same_region, states })
 }
 
 /// Returns the table of `plan`, or `None` if one of its tables is not in `tables`. The plan's region must be valid.
@@ -134,8 +128,7 @@ pub(super) fn derive_table(
     plan: &DerivationPlan,
     tables: &BTreeMap<Digest, Arc<CarriedTable>>,
 ) -> Option<Table> {
-    let mut ids = plan.copies.iter().flat_map(|copies| copies.tables.iter().flatten());
-    ids.all(|id| tables.contains_key(id)).then_some(())?;
+    plan.list_table_ids().all(|id| tables.contains_key(&id)).then_some(())?;
     let derive_entry = |node: &NodeId| {
         let read_copy = |ids: &Vec<Digest>| {
             Vec::from_iter(ids.iter().filter_map(|id| convert_entry(mesh, &tables[id], *node)))

@@ -13,6 +13,7 @@ use crate::crypto::Digest;
 use crate::feedback::derive_state;
 use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::storage::EarlierLog;
 use crate::transport::Audience;
 use crate::wire::{
     CarriedTable, ConfirmationStatus, Derivation, DerivationRequest, EncodedCarriedTable, Item,
@@ -48,8 +49,10 @@ pub(super) struct Deriver {
 
 impl Deriver {
     pub fn new(runtime: &Runtime) -> Self {
-        let own = runtime.get_member_state().earlier_logs.iter().flat_map(|log| &log.tables);
-        let tables = BTreeMap::from_iter(own.map(|table| (table.get_id(), table.clone())));
+        let logs = &runtime.get_member_state().earlier_logs;
+        let states = logs.iter().flat_map(EarlierLog::list_states).map(|(_, table)| Arc::new(table));
+        let own = logs.iter().flat_map(EarlierLog::list_entry_tables).cloned().chain(states);
+        let tables = BTreeMap::from_iter(own.map(|table| (table.get_id(), table)));
         Self { own_ids: tables.keys().copied().collect(), tables, jobs: BTreeMap::new() }
     }
 
@@ -100,7 +103,10 @@ impl Deriver {
             return;
         }
         let key = JobKey { is_leading, region: plan.region, requester, proposer: *proposer };
-        let previous = self.jobs.remove(&key).filter(|job| job.request.content.plan.copies == plan.copies);
+        let previous = self
+            .jobs
+            .remove(&key)
+            .filter(|job| job.request.content.plan.compute_digest() == plan.compute_digest());
         if is_leading {
             runtime.send_confirmation(requester, header.statement, ConfirmationStatus::Working);
         }
@@ -140,7 +146,7 @@ impl Job {
         }
         let Some(mut table) = derive_table(&mesh, plan, tables) else { return };
         if let Some(state) =
-            derive_state(&runtime.environment, plan.region, &list_state_sources(plan, tables))
+            derive_state(&runtime.environment, plan.region, list_state_sources(plan, tables).as_ref())
         {
             table = table.add_state(&Arc::new(state));
         }

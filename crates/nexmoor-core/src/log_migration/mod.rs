@@ -12,6 +12,7 @@ mod operator_values;
 mod proposal;
 mod report;
 mod selection;
+mod state_selection;
 #[cfg(test)]
 pub(crate) mod tests;
 

@@ -1,7 +1,7 @@
 //! Carries the operator's values over a log migration.
 //!
 //! Invariant: a key gets a new version wherever the new manifest may refuse a command that an earlier one accepted, and
-//! after an epoch every value is unknown.
+//! every value is unknown if the operator has to confirm what the log migration takes over.
 
 use alloc::vec::Vec;
 
@@ -67,9 +67,7 @@ pub(super) fn convert_values(
 pub(super) fn inherit_values(mesh: &Mesh, inheritance: &Inheritance) -> OperatorValues {
     let (manifest, round) = (mesh.get_manifest(), mesh.get_base_round());
     let fields = manifest.workflow.parameters.iter();
-    let checkpoint_round = inheritance.checkpoint.as_ref().map(|checkpoint| checkpoint.round);
-    // Lost devices may have acknowledged other values than those that the others hold.
-    if !inheritance.has_latest_values || manifest.is_epoch_pending(checkpoint_round.unwrap_or_default()) {
+    if inheritance.needs_confirmation {
         let loss = ValueLoss { round, latest_change: inheritance.latest_change };
         let parameters = fields.map(|_| ParameterState::Unknown(loss)).collect();
         return OperatorValues {

@@ -11,7 +11,10 @@ use super::operator_values::convert_values;
 use crate::ids::collect_unique_ids;
 use crate::manifest::KeyPrefix;
 use crate::storage::{EarlierLog, MemberState};
-use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, NodeSet, Proposal, Report, Source, UsedCycles};
+use crate::wire::{
+    CarriedTable, Checkpoint, FormerCommittee, HeldState, NodeSet, Proposal, Report, Source, StateVersion,
+    UsedCycles,
+};
 use crate::{Mesh, NodeId, Round};
 
 struct Translation<'a> {
@@ -79,7 +82,7 @@ impl<'a> Translation<'a> {
                 let committee = lineage.omit_formerly_lost(&converted, self.log.index.version);
                 Source::Replicas { first_round: *first_round, committee }
             }
-            Source::Unknown => Source::Unknown,
+            Source::Unknown | Source::UnsavedState(_) => source.clone(),
         };
         let sources = checkpoint.sources.iter();
         Arc::new(Checkpoint {
@@ -99,14 +102,16 @@ impl<'a> Translation<'a> {
 }
 
 /// Returns the members that have to say which tables they hold. With `is_recovery`, any of them may be the only one.
+/// Only they hold a state that the checkpoint's tables lack.
 fn list_site_members(
     checkpoints: &[Arc<Checkpoint>],
     indexed_members: Vec<NodeId>,
-    is_recovery: bool,
+    [is_recovery, has_state]: [bool; 2],
 ) -> NodeSet {
     let sources = checkpoints.iter().flat_map(|checkpoint| &checkpoint.sources);
+    let lacks_state = has_state && sources.clone().any(|(_, source)| !matches!(source, Source::Table { .. }));
     let committees = sources.filter_map(|(_, source)| match source {
-        Source::Table { site_members, .. } if is_recovery => Some(site_members),
+        Source::Table { site_members, .. } if is_recovery || lacks_state => Some(site_members),
         Source::Replicas { committee, .. } => Some(&committee.members),
         _ => None,
     });
@@ -116,6 +121,23 @@ fn list_site_members(
 /// Returns the round after the latest decision of the earlier logs in `member`, or round 0.
 fn get_next_round(member: &MemberState) -> Round {
     member.earlier_logs.iter().filter_map(|log| log.decided_round).max().map_or(Round(0), Round::get_next)
+}
+
+/// Returns [`Report::min_state_version`] of a disk with `member` and `states`.
+fn find_min_state_version(member: &MemberState, states: &[HeldState]) -> StateVersion {
+    let header = member.earlier_ballot.as_ref().and_then(|ballot| ballot.content.proposal.get_header());
+    // A round that is only locked has handed out nothing.
+    let binding_round = header.map(|header| match header.round < get_next_round(member) {
+        true => header.get_state_source(),
+        false => header.state.abandoned_round.unwrap_or(header.state.round),
+    });
+    let logs = member.earlier_logs.iter().filter(|log| log.has_begun());
+    let first_versions =
+        logs.map(|log| StateVersion { log_version: log.index.version, ..Default::default() });
+    let held_versions = states.iter().map(|held| StateVersion { has_iterations: false, ..held.version });
+    let versions =
+        first_versions.chain(held_versions).chain(binding_round.map(StateVersion::from_binding_round));
+    versions.max().unwrap_or_default()
 }
 
 /// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names. With `is_lock_void`, its
@@ -153,6 +175,11 @@ pub(super) fn build_report(
     let missing_for = ballot.zip(ballot_log).filter(|_| has_absence_timeout).map(|(ballot, log)| {
         Translation::new(mesh, log, &nodes_by_key).convert_missing_devices(&ballot.content.proposal)
     });
+    let has_state = mesh.get_manifest().workflow.has_state();
+    let stateful_logs = member.earlier_logs.iter().filter(|_| has_state);
+    let states =
+        BTreeSet::from_iter(stateful_logs.clone().flat_map(EarlierLog::list_states).map(|(held, _)| held));
+    let states = Vec::from_iter(states);
     let report = Report {
         node,
         // A start of the running manifest says nothing about the votes in the earlier logs.
@@ -164,8 +191,13 @@ pub(super) fn build_report(
         latest: held_ids.into_iter().nth_back(is_lock_void.into()),
         checkpoints: checkpoints.iter().map(|checkpoint| checkpoint.compute_id()).collect(),
         has_unlogged_state: member.earlier_logs.iter().any(|log| log.has_unlogged_state),
-        tables: member.earlier_logs.iter().flat_map(|log| &log.tables).map(describe_table).collect(),
-        site_members: list_site_members(&checkpoints, indexed_members, is_recovery),
+        tables: member
+            .earlier_logs
+            .iter()
+            .flat_map(EarlierLog::list_entry_tables)
+            .map(describe_table)
+            .collect(),
+        site_members: list_site_members(&checkpoints, indexed_members, [is_recovery, has_state]),
         latest_change: Round(0),
         unlogged_parameters: Vec::new(),
         missing_for: missing_for.unwrap_or_default(),
@@ -173,6 +205,11 @@ pub(super) fn build_report(
             .filter(|_| mesh.get_policy().max_input_age.is_some())
             .map(|ballot| ballot.content.proposal.advance_input_clock())
             .unwrap_or_default(),
+        min_state_version: find_min_state_version(member, &states),
+        states,
+        region_counts: stateful_logs
+            .filter_map(|log| Some((log.index.version, log.index.find_region_count()?)))
+            .collect(),
     };
     (report, checkpoints)
 }

@@ -8,18 +8,19 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::state_selection::{find_min_version, select_candidate};
 use crate::command::VersionedParameter;
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{Committee, Configuration, get_log_version};
 use crate::wire::{
     Agreement, Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, InputClock, NodeSet,
-    Report, Signed, Source,
+    Report, Signed, Source, StatePlan, StateVersion,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// The council members that must show that no epoch has continued their log. One alone may be corrupt or on an old disk.
-const MIN_EPOCH_WITNESS_COUNT: usize = 2;
+pub(super) const MIN_EPOCH_WITNESS_COUNT: usize = 2;
 
 /// What a log migration takes over.
 #[derive(Debug, PartialEq)]
@@ -28,8 +29,9 @@ pub struct Inheritance {
     pub checkpoint: Option<Arc<Checkpoint>>,
     /// Whether `checkpoint` provably covers every earlier decision.
     pub is_complete: bool,
-    /// Whether the reports prove that `checkpoint` has the last decided values, or that no round was ever decided.
-    pub has_latest_values: bool,
+    /// Whether lost devices may have acknowledged a later value or bound a later round than the reporters hold. No stage then
+    /// runs until the operator has signed the values again.
+    pub needs_confirmation: bool,
     /// Whether the log migration starts an epoch.
     pub starts_epoch: bool,
     /// The latest [`Report::latest_change`].
@@ -51,6 +53,35 @@ pub struct ReportSet<'a> {
     pub mesh: &'a Mesh,
     /// The reports.
     pub reports: Vec<&'a Report>,
+}
+
+/// The earlier tables that have the stages' state.
+enum StateSelection<'a> {
+    /// The state is lost, or the manifest continues none.
+    None,
+    /// Those of the checkpoint with these sources, and whether the new regions have the elements of the earlier ones.
+    Checkpoint(&'a Checkpoint, bool),
+    /// States on the reporters' disks, and whether they provably include every binding round.
+    Disks(StatePlan, bool),
+}
+
+impl StateSelection<'_> {
+    fn to_plan(&self, mesh: &Mesh, region: ZoneId) -> Option<StatePlan> {
+        let (checkpoint, is_same_region) = match self {
+            Self::None => return None,
+            Self::Checkpoint(checkpoint, is_same_region) => (checkpoint, *is_same_region),
+            Self::Disks(plan, _) => return Some(plan.clone()),
+        };
+        let is_read = |devices: &NodeSet| {
+            !is_same_region || mesh.get_zone_nodes(region).iter().any(|node| devices.contains(*node))
+        };
+        let tables = checkpoint.sources.iter().filter_map(|(devices, source)| match source {
+            Source::Table { id, .. } if is_read(devices) => Some(*id),
+            _ => None,
+        });
+        let log_version = get_log_version(checkpoint.round) as u32;
+        Some(StatePlan { log_version, is_same_region, tables: tables.collect() })
+    }
 }
 
 fn get_round(candidate: Option<CheckpointId>) -> Round {
@@ -249,6 +280,25 @@ impl<'a> ReportSet<'a> {
             || is_attested_by(&(&mesh.get_first_configuration().council).into())
     }
 
+    /// Returns whether the reports prove `candidate` as they would without an epoch: its council has lost no member, and a
+    /// quorum of that council's disks is intact. No other side can then have decided anything.
+    fn has_intact_council(&self, candidate: Option<CheckpointId>) -> bool {
+        let consistent = self.clone().retain_consistent(candidate);
+        let holders = consistent.reports.iter().filter(|report| report.latest == candidate);
+        let councils = BTreeSet::from_iter(holders.flat_map(|report| &report.councils));
+        let is_intact = |council: &&FormerCommittee| {
+            let (quorum, spare_count) = (usize::from(council.quorum), usize::from(council.spare_count));
+            council.members.get_count() == quorum + spare_count
+                && consistent.select_counted_members(council, candidate) == **council
+                && consistent.count_council_overlap(council, candidate) == quorum.checked_sub(spare_count)
+        };
+        let version = get_log_version(get_round(candidate));
+        candidate.is_some()
+            && !councils.is_empty()
+            && councils.iter().all(is_intact)
+            && self.reports.iter().all(|report| get_log_version(report.next_round) <= version)
+    }
+
     /// Returns the value of `get_field` for `checkpoint` if its reporters alone would attest `checkpoint`, or else the default.
     fn select_claim<T: Clone + Default + PartialEq + 'a>(
         &self,
@@ -298,10 +348,10 @@ impl<'a> ReportSet<'a> {
     /// Returns `None` if further reports are needed.
     fn find_copies(&self, region: ZoneId, devices: NodeSet, source: &Source) -> Option<Copies> {
         Some(match source {
-            Source::Unknown => self.recover_copies(region, devices, &NodeSet::default()),
-            Source::Table { id, site_members }
-                if self.has_all_reports(site_members) && self.list_holders(*id).next().is_none() =>
-            {
+            Source::Unknown | Source::UnsavedState(_) => {
+                self.recover_copies(region, devices, &NodeSet::default())
+            }
+            Source::Table { id, site_members } if self.is_table_gone(*id, site_members) => {
                 self.recover_copies(region, devices, site_members)
             }
             Source::Table { id, .. } => {
@@ -329,37 +379,61 @@ impl<'a> ReportSet<'a> {
     }
 
     fn list_holders(&self, id: Digest) -> impl Iterator<Item = NodeId> {
-        let holds_table = move |report: &&&Report| report.tables.iter().any(|(held, _)| *held == id);
+        let holds_table = move |report: &&&Report| {
+            report.tables.iter().any(|(held, _)| *held == id)
+                || report.states.iter().any(|held| held.id == id)
+        };
         self.reports.iter().filter(holds_table).map(|report| report.node)
     }
 
-    /// Returns the copies without devices, from which the stages' state follows. There are none if the region's elements
-    /// are those of one earlier region, and one without an agreement if the state is lost.
-    fn find_state_copies(
+    fn is_table_gone(&self, id: Digest, site_members: &NodeSet) -> bool {
+        self.has_all_reports(site_members) && self.list_holders(id).next().is_none()
+    }
+
+    /// Returns where the state is after the proven `checkpoint`, or without one. `None` says that further reports are needed.
+    fn select_state<'b>(
         &self,
-        region: ZoneId,
-        checkpoint: Option<&Checkpoint>,
-        is_recovery: bool,
-    ) -> Option<Vec<Copies>> {
-        let (manifest, round) =
-            (self.mesh.get_manifest(), checkpoint.map(|checkpoint| checkpoint.round).unwrap_or_default());
+        checkpoint: Option<&'b Checkpoint>,
+        are_logs_empty: bool,
+    ) -> Option<StateSelection<'b>> {
+        let (manifest, witness_count) =
+            (self.mesh.get_manifest(), self.mesh.get_policy().witness_count.into());
         let histories = manifest.workflow.list_state_histories().map(|(_, history)| history);
         let continued = histories.filter(|history| history.first_manifest < manifest.version);
         let Some(layout_manifest) = continued.map(|history| history.layout_manifest).max() else {
-            return Some(Vec::new());
+            return Some(StateSelection::None);
         };
-        let sources = checkpoint.iter().flat_map(|checkpoint| &checkpoint.sources).map(|(_, source)| source);
-        let is_lost = is_recovery
-            || manifest.is_epoch_pending(round)
-            || sources.clone().any(|source| !matches!(source, Source::Table { .. }));
-        if is_lost {
-            return Some(Vec::from([self.find_copies(region, NodeSet::default(), &Source::Unknown)?]));
+        if are_logs_empty {
+            return Some(StateSelection::Disks(StatePlan::default(), true));
         }
-        let has_moved = get_log_version(round) < layout_manifest.into();
-        sources
-            .filter(|_| has_moved)
-            .map(|source| self.find_copies(region, NodeSet::default(), source))
-            .collect()
+        let sources = checkpoint.iter().flat_map(|checkpoint| &checkpoint.sources).map(|(_, source)| source);
+        let is_held = |source: &Source| matches!(source, Source::Table { id, site_members } if !self.is_table_gone(*id, site_members));
+        if let Some(checkpoint) = checkpoint.filter(|_| sources.clone().all(is_held)) {
+            // An epoch may follow a manifest that it does not descend from, and whose regions differ.
+            let is_same_region = get_log_version(checkpoint.round) >= layout_manifest.into()
+                && !manifest.is_epoch_pending(checkpoint.round);
+            return Some(StateSelection::Checkpoint(checkpoint, is_same_region));
+        }
+        let saved = sources.clone().find_map(|source| match source {
+            Source::UnsavedState(round) => {
+                select_candidate(&self.reports, StateVersion::from_binding_round(*round), witness_count)
+            }
+            _ => None,
+        });
+        if let Some(candidate) = saved.filter(|candidate| candidate.holder_count >= witness_count) {
+            return Some(StateSelection::Disks(candidate.to_plan(), true));
+        }
+        // The members of other regions' sites keep the backups.
+        let has_reported = |source: &Source| match source {
+            Source::Table { site_members, .. } => self.has_all_reports(site_members),
+            _ => true,
+        };
+        sources.clone().all(has_reported).then_some(())?;
+        let candidate = select_candidate(&self.reports, find_min_version(&self.reports), witness_count);
+        Some(
+            candidate
+                .map_or(StateSelection::None, |candidate| StateSelection::Disks(candidate.to_plan(), false)),
+        )
     }
 
     /// Returns the plan of `region`, or `None` if further reports are needed. If there are `recovery_sources`, their
@@ -369,6 +443,7 @@ impl<'a> ReportSet<'a> {
         region: ZoneId,
         checkpoint: Option<&Checkpoint>,
         recovery_sources: Option<&NodeSet>,
+        state: &StateSelection<'_>,
     ) -> Option<DerivationPlan> {
         let nodes = self.mesh.get_zone_nodes(region);
         let select_devices = |is_selected: &dyn Fn(NodeId) -> bool| {
@@ -388,16 +463,16 @@ impl<'a> ReportSet<'a> {
                 site_members.insert(*id, members);
             }
         }
-        copies.extend(self.find_state_copies(region, checkpoint, recovery_sources.is_some())?);
-        let ids =
-            collect_unique_ids(copies.iter().flat_map(|copies| copies.tables.iter().flatten().copied()));
+        let plan =
+            DerivationPlan { region, copies, state: state.to_plan(self.mesh, region), locations: Vec::new() };
+        let ids = collect_unique_ids(plan.list_table_ids());
         let locate_table = |id: Digest| {
             let unreported = site_members.get(&id).into_iter().flat_map(|members| members.iter());
             let unreported =
                 unreported.filter(|member| self.reports.iter().all(|report| report.node != *member));
             (id, self.list_holders(id).chain(unreported).collect())
         };
-        Some(DerivationPlan { region, locations: ids.into_iter().map(locate_table).collect(), copies })
+        Some(DerivationPlan { locations: ids.into_iter().map(locate_table).collect(), ..plan })
     }
 
     /// Returns what the reports select, or `None` if further ones are needed. `find_checkpoint` supplies the content of
@@ -426,15 +501,20 @@ impl<'a> ReportSet<'a> {
                 (self.starts_epoch() && self.has_all_reports(&named)).then_some((None, Some(named)))?
             }
         };
+        let state = self.select_state(checkpoint.as_deref(), selected == Some(None))?;
+        let is_epoch = self.mesh.get_manifest().is_epoch_pending(get_round(selected.flatten()));
+        let needs_confirmation = selected.is_none_or(|id| is_epoch && !self.has_intact_council(id))
+            || matches!(state, StateSelection::Disks(_, false));
         let plan_region = |region: &ZoneId| {
-            self.plan_derivation(*region, checkpoint.as_deref(), recovery_sources.as_ref()).map(Arc::new)
+            self.plan_derivation(*region, checkpoint.as_deref(), recovery_sources.as_ref(), &state)
+                .map(Arc::new)
         };
         let plans = self.mesh.get_regions().iter().map(plan_region).collect::<Option<_>>()?;
         let is_complete = checkpoint.is_some() || recovery_sources.is_none();
         Some(Inheritance {
             checkpoint,
             is_complete,
-            has_latest_values: selected.is_some(),
+            needs_confirmation,
             starts_epoch: self.starts_epoch(),
             latest_change: self.reports.iter().map(|report| report.latest_change).max().unwrap_or_default(),
             unlogged_parameters: self

@@ -342,7 +342,12 @@ fn a_plan_with_thousands_of_empty_copies_is_refused() {
         };
         is_plan_bounded(
             &mesh,
-            &DerivationPlan { region: ZoneId::ROOT, copies: vec![copies; list_count], locations: Vec::new() },
+            &DerivationPlan {
+                region: ZoneId::ROOT,
+                copies: vec![copies; list_count],
+                state: None,
+                locations: Vec::new(),
+            },
         )
     };
     assert_eq!([(2, 24), (1, 50_000), (10_000, 0)].map(is_bounded), [true, false, false]);

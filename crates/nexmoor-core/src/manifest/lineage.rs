@@ -133,7 +133,7 @@ impl Lineage {
 }
 
 /// Returns the version of the manifest whose log has `round`.
-pub(crate) fn get_log_version(round: Round) -> u64 {
+pub fn get_log_version(round: Round) -> u64 {
     round.0 / ROUNDS_PER_MANIFEST + 1
 }
 

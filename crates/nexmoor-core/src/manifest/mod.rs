@@ -48,7 +48,7 @@ pub use self::feedback::StateHistory;
 pub use self::recurrence::Recurrence;
 
 pub use self::key_history::{DescentError, KeyHistory};
-pub(crate) use self::lineage::get_log_version;
+pub use self::lineage::get_log_version;
 pub use self::lineage::{CycleReset, Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::parameter_history::ParameterHistory;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: whatever is fetched is named by a hash or carries a certificate, so any holder may serve it.
 
+mod backups;
 mod decisions;
 mod dependencies;
 pub(crate) mod outcomes;
@@ -17,6 +18,7 @@ use crate::runtime::Runtime;
 use crate::transport::Audience;
 use crate::wire::{Dependency, Item};
 
+pub(crate) use self::backups::Backups;
 pub(crate) use self::decisions::DecisionSync;
 pub(crate) use self::dependencies::{DependencyState, DependencySync};
 pub(crate) use self::server::{FetchServer, Holdings};

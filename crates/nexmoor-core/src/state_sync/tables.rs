@@ -4,9 +4,10 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Fetch;
+use super::backups::list_backup_members;
 use crate::crypto::Digest;
 use crate::environment::Environment;
-use crate::manifest::Sites;
+use crate::manifest::Configuration;
 use crate::rpc::Topic;
 use crate::runtime::{Runtime, Verdict};
 use crate::table::Table;
@@ -16,20 +17,20 @@ use crate::wire::{Dependency, Item, UsedCycles};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// Returns the members that may hold the state of `region`, in the order in which they are asked: this device's own site,
-/// the other sites, and then the former members, which may not have been superseded yet.
+/// the other sites, the backups, and then the former members, which may not have been superseded yet.
 fn list_region_holders(runtime: &Runtime, region: ZoneId) -> Vec<NodeId> {
     let (mesh, node) = (&runtime.environment.mesh, runtime.environment.node);
-    let list_members = |sites: &Sites| {
+    let list_members = |configuration: &Configuration| {
+        let sites = configuration.get_sites(mesh, region);
         [
             sites.find_site(node).map_or_else(Vec::new, |site| site.members.clone()),
             sites.list_computing_members(),
+            list_backup_members(mesh, configuration, region),
         ]
         .concat()
     };
     let configurations = runtime.get_chain().list_configurations(mesh);
-    configurations
-        .flat_map(|(_, configuration)| list_members(configuration.get_sites(mesh, region)))
-        .collect()
+    configurations.flat_map(|(_, configuration)| list_members(configuration)).collect()
 }
 
 pub(crate) struct TableSync {

@@ -69,6 +69,7 @@ fn convert_device(device: Device) -> DeviceState {
         commands: device.commands,
         submitted_version: device.submitted_version,
         log_identity: device.log_identity,
+        saved_state_version: 0,
     }
 }
 

@@ -67,20 +67,31 @@ impl TableStore {
         }
         let is_first =
             self.0.iter().all(|held| (held.round, held.region) != (round, region) || held.leader.is_none());
-        let count_bytes = || {
-            self.0
-                .iter()
-                .map(|held| &held.table)
-                .chain([&table])
-                .map(|table| table.encode_entries().len())
-                .sum::<usize>()
-        };
         let is_allowed = leader.is_none_or(|leader| {
             self.count_tables(region, round, leader) < Self::MAX_TABLES_PER_LEADER
-                && (is_first || count_bytes() <= Self::MAX_BYTES)
+                && (is_first || self.has_room(&table))
         });
-        self.0.extend(is_allowed.then_some(HeldTable { table, round, region, leader }));
+        if is_allowed {
+            let is_contained = |held: &HeldTable| {
+                held.table.get_entries().is_empty()
+                    && held.table.get_states().iter().all(|state| table.get_states().contains(state))
+            };
+            self.0.retain(|held| held.region != region || !is_contained(held));
+            self.0.push(HeldTable { table, round, region, leader });
+        }
         is_allowed
+    }
+
+    /// Returns whether the tables would stay within their limit of bytes with `table`.
+    pub fn has_room(&self, table: &Table) -> bool {
+        let tables = self.0.iter().map(|held| &*held.table).chain([table]);
+        tables.map(|table| table.encode_entries().len()).sum::<usize>() <= Self::MAX_BYTES
+    }
+
+    /// Returns whether a table of `region` has the state with the id `round`.
+    pub fn has_state(&self, region: ZoneId, round: Round) -> bool {
+        let tables = self.0.iter().filter(|held| held.region == region);
+        tables.flat_map(|held| held.table.get_states()).any(|state| state.round == round)
     }
 
     /// Drops the tables of the rounds up to `decided_round`, except the `named` ones.

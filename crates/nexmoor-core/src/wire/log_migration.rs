@@ -12,7 +12,7 @@ use super::{
 };
 use crate::command::VersionedParameter;
 use crate::crypto::Digest;
-use crate::manifest::{Committee, KeyPrefix};
+use crate::manifest::{Committee, KeyPrefix, get_log_version};
 use crate::table::Table;
 use crate::{NodeId, Round, ZoneId};
 
@@ -44,6 +44,8 @@ pub enum Source {
     Replicas { first_round: Round, committee: FormerCommittee },
     /// Nowhere: the entries are unknown.
     Unknown,
+    /// It has no entries, and says that the stages' state in some table lacks this binding round.
+    UnsavedState(Round),
 }
 
 /// The state of an earlier log after one proposal.
@@ -90,6 +92,45 @@ impl CarriedTable {
     pub fn get_id(&self) -> Digest {
         Self::compute_id(&self.fields, &self.keys, self.table.get_digest())
     }
+}
+
+/// The binding rounds that a region's state includes. A later version includes those of every earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StateVersion {
+    /// The manifest version of the state's log.
+    pub log_version: u32,
+    /// [`StateHeader::round`](super::StateHeader::round).
+    pub round: Round,
+    /// False if the state includes `round` without that round's iterations, which no decision has abandoned.
+    pub has_iterations: bool,
+}
+
+impl StateVersion {
+    /// Added to a binding round, it is the id of the state that includes that round without its iterations. No decision
+    /// names such an id, so only a log migration reads that state.
+    pub(crate) const WITHOUT_ITERATIONS: u64 = 1 << 63;
+
+    /// Returns the version of the state with the id `state_id` in the log of `log_version`.
+    pub(crate) fn from_state_id(log_version: u32, state_id: Round) -> Self {
+        let round = Round(state_id.0 % Self::WITHOUT_ITERATIONS);
+        Self { log_version, round, has_iterations: round == state_id }
+    }
+
+    /// Returns the earliest version that includes the binding `round`.
+    pub(crate) fn from_binding_round(round: Round) -> Self {
+        Self { log_version: get_log_version(round) as u32, round, has_iterations: false }
+    }
+}
+
+/// The state of one earlier region on a reporter's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HeldState {
+    /// The binding rounds that it includes.
+    pub version: StateVersion,
+    /// The region, by its id in the earlier manifest.
+    pub region: ZoneId,
+    /// The id of the [`CarriedTable`] that has this state and no entry.
+    pub id: Digest,
 }
 
 /// A [`CarriedTable`] in a message. A few bytes can stand for many entries, so only a device that needs it decodes it.
@@ -146,6 +187,12 @@ pub struct Report {
     pub missing_for: Vec<(u64, NodeSet)>,
     /// With a `max_input_age`: the input clock after the proposal of `latest`.
     pub input_clock: InputClock,
+    /// If the manifest has stored state: the states on the disk.
+    pub states: Vec<HeldState>,
+    /// The earliest version that includes every binding round of which the device knows.
+    pub min_state_version: StateVersion,
+    /// The version of each earlier manifest of which the device knows the number of regions, with that number.
+    pub region_counts: Vec<(u32, u32)>,
 }
 
 impl Signable for Report {
@@ -178,6 +225,17 @@ pub struct Agreement {
     pub quorum: u8,
 }
 
+/// The earlier tables from whose latest states the first state of a region follows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StatePlan {
+    /// The manifest version of those tables, or 0 if no earlier log has had a round.
+    pub log_version: u32,
+    /// Whether `tables` is the one that has had the region's devices and elements. Otherwise it has every earlier region's.
+    pub is_same_region: bool,
+    /// The ids of the tables.
+    pub tables: Vec<Digest>,
+}
+
 /// The earlier tables from which the first table of a region follows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DerivationPlan {
@@ -185,14 +243,22 @@ pub struct DerivationPlan {
     pub region: ZoneId,
     /// The copies of its devices' entries.
     pub copies: Vec<Copies>,
-    /// The id of each table in `copies`, with the devices to fetch it from.
+    /// `None` if the stages' state is lost, or if the manifest continues none.
+    pub state: Option<StatePlan>,
+    /// The id of each table in `copies` and `state`, with the devices to fetch it from.
     pub locations: Vec<(Digest, NodeSet)>,
 }
 
 impl DerivationPlan {
     /// Returns the hash of all that the derived table depends on.
     pub fn compute_digest(&self) -> Digest {
-        Digest::compute("derivation plan", &(self.region, &self.copies))
+        Digest::compute("derivation plan", &(self.region, &self.copies, &self.state))
+    }
+
+    /// Returns the ids of the tables that the plan reads, with repetitions.
+    pub fn list_table_ids(&self) -> impl Iterator<Item = Digest> {
+        let entry_ids = self.copies.iter().flat_map(|copies| copies.tables.iter().flatten());
+        entry_ids.chain(self.state.iter().flat_map(|state| &state.tables)).copied()
     }
 }
 

@@ -4,16 +4,19 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
-use nexmoor_agent::types::AssignmentReport;
+use nexmoor_agent::types::{AssignmentReport, OperatorReport};
 use nexmoor_agent::{Client, ClientError, ValueRecovery, read_operator_key};
+use nexmoor_core::Round;
+use nexmoor_core::command::format_key;
 use nexmoor_core::crypto::SigningKey;
+use nexmoor_core::manifest::get_log_version;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub(super) struct RecoveryArguments {
-    /// After an epoch, sign the parameters and suspensions that the agent had last seen. It implies --wait
+    /// After an epoch, sign the parameters and suspensions that the agent had last seen, which continues the stored state. It implies --wait
     #[arg(long, conflicts_with = "reset_values")]
     keep_values: bool,
     /// After an epoch, sign the default of each value that is still unknown, and no suspension. It implies --wait
@@ -48,6 +51,18 @@ impl RecoveryArguments {
     }
 }
 
+/// Returns the name of each value that is set, and that no command has changed under the manifest of `report`.
+fn list_kept_values(report: &OperatorReport) -> Vec<&str> {
+    let is_kept = |version: Option<u64>| {
+        let previous_round = Round(version.unwrap_or(0).saturating_sub(1));
+        get_log_version(previous_round) < report.decided_manifest_version.into()
+    };
+    let parameters = report.parameters.iter().filter(|parameter| is_kept(parameter.version));
+    let suspension =
+        report.suspension.iter().filter(|list| is_kept(list.version) && !list.devices.is_empty());
+    parameters.map(|parameter| parameter.name.as_str()).chain(suspension.map(|_| format_key(None))).collect()
+}
+
 impl Recovery {
     /// Signs the unknown values once the epoch has begun, waits until none is left, and returns what it has signed.
     pub async fn sign_values(&self, client: &Client) -> anyhow::Result<Vec<AssignmentReport>> {
@@ -60,6 +75,13 @@ impl Recovery {
             let status = client.get_status().await?;
             // Retiring a quorum makes the values unknown too, which only the manifest's first decision shows.
             if status.has_decided_manifest() && status.operator.list_unknown_keys().is_empty() {
+                let kept = list_kept_values(&status.operator);
+                ensure!(
+                    self.kind == ValueRecovery::Keep || kept.is_empty(),
+                    "no acknowledged value can have been lost, so --reset-values has left these in force: {}; unset them \
+                     with `nexmoor set-parameter --default NAME` and `nexmoor resume --all`",
+                    kept.join(", ")
+                );
                 return Ok(signed);
             }
             ensure!(
@@ -84,7 +106,8 @@ pub(super) fn format_epoch_notice(values: &[AssignmentReport]) -> String {
         ),
     };
     format!(
-        "After the epoch, parameters and suspensions are unknown, and answers are partial until you sign them.\n{remedy}\n\
+        "The epoch keeps the parameters, the suspensions and the stored state. If the council has lost members or its quorum of \
+         disks, the values are unknown, and answers are partial until you sign them.\n{remedy}\n\
          Otherwise set them with `nexmoor set-parameter` and `nexmoor suspend --replace`, and pass --reset-values for the rest."
     )
 }

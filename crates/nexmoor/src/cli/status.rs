@@ -99,7 +99,7 @@ fn format_status(status: &StatusReport) -> String {
     {
         lines.push(match activation_in_s {
             Some(0.0) => {
-                format!("update: manifest version {version} is stored; switching once the mesh has saved its state")
+                format!("update: manifest version {version} is stored; switching once the mesh has saved its state. If the rounds cannot resume, plan a new epoch, which keeps the state")
             }
             Some(delay_s) => {
                 format!("update: manifest version {version} is stored; switching in {delay_s:.0} s")

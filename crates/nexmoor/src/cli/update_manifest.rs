@@ -60,7 +60,9 @@ fn format_summary(Summary { report, signed_values }: &Summary) -> String {
         false => progress,
     };
     match (signed_values.as_deref(), &report.values_before_epoch) {
-        (Some([]), _) => format!("{progress}\nno value is unknown, so none was signed"),
+        (Some([]), _) => format!(
+            "{progress}\nno value is unknown, so none was signed; the values and the stored state continue"
+        ),
         (Some(values), _) => {
             format!("{progress}\nsigned and in force: {}", AssignmentReport::format_list(values))
         }

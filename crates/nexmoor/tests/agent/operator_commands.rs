@@ -217,12 +217,18 @@ async fn keep_values_does_not_override_a_default_that_the_epoch_changes() {
     let keep_values = format!("update-manifest plan --keep-values {agent_option}");
     set_parameter("cap_m3=7");
     mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
-    mesh.run_checked(&keep_values, 0, "cap_m3=7");
+    mesh.run_checked(&keep_values, 0, "no value is unknown");
+    assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["cap_m3"], Some(7.0));
+    mesh.run_checked(
+        &keep_values.replace("--keep-values", "--reset-values"),
+        1,
+        "has left these in force: cap_m3;",
+    );
     write_cap_default(&mesh, &workflow, 1);
     mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
-    mesh.run_checked(&keep_values, 1, "cap_m3=7, but it would override a default");
+    mesh.run_checked(&keep_values, 1, "cap_m3 would stay 7 instead of 1");
     set_parameter("--default cap_m3");
-    mesh.run_checked(&keep_values, 0, "signed and in force");
+    mesh.run_checked(&keep_values, 0, "no value is unknown");
     assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["cap_m3"], Some(1.0));
 }
 

@@ -140,13 +140,14 @@ impl Selector<'_> {
     }
 
     /// Repairs only the site of an unreadable region that has the most live members, which may hold the table. The
-    /// others stay, so that the table is found when one of its holders returns.
+    /// others stay, so that the table is found when one of its holders returns. A table with state has a backup, which
+    /// even a site of new members can fetch.
     fn repair_unreadable_sites(&mut self, region: ZoneId, current: &Sites) -> Sites {
         let mut sites = current.clone();
         if let Some((index, site)) =
             current.0.iter().enumerate().min_by_key(|(_, site)| self.count_failed(site))
             && !current.0.iter().any(|site| self.is_working_site(site))
-            && self.count_failed(site) < site.members.len()
+            && (self.count_failed(site) < site.members.len() || self.mesh.get_manifest().workflow.has_state())
             && let Some(site) = self.select_working_site(region, current, index)
         {
             sites.0[index] = site;

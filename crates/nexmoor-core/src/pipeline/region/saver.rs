@@ -1,25 +1,31 @@
 //! Computes the state that a region's table lacks after a binding round, and fetches what this member needs for that.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::state::{evaluate_stages, find_lacking_details};
 use crate::environment::Environment;
-use crate::feedback::NextState;
+use crate::feedback::{NextState, RegionState};
 use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::evaluator::list_dependent_stages;
 use crate::pipeline::feedback::FinishedRegion;
 use crate::runtime::Runtime;
 use crate::state_sync::Fetch;
+use crate::table::Table;
 use crate::timer::Timer;
-use crate::wire::{Dependency, Item};
+use crate::wire::{Dependency, Item, StateVersion};
 use crate::{Instant, Round, ZoneId};
 
 #[derive(Default)]
 pub(super) struct StateSaver {
     /// The binding round that the table lacks, and since when this member has known that.
     unsaved: Option<(Round, Instant)>,
+    /// The state that follows that round if its iterations never finish.
+    without_iterations: Option<Arc<RegionState>>,
+    /// The next round, with the id of each state that is on the disk until that round is decided.
+    written: BTreeSet<(Round, Round)>,
 }
 
 /// Returns the state with the id `round` that follows `computation`, or what this member lacks for it.
@@ -49,21 +55,58 @@ fn compute_state(
 }
 
 impl StateSaver {
-    /// Keeps [`Runtime::next_states`] up to date for `region`.
+    /// Computes the next state of `region`, and keeps it on the disk until a table has it. A log migration finds it there
+    /// if this log decides nothing more.
     pub fn advance_state(&mut self, runtime: &mut Runtime, computations: &mut Computations, region: ZoneId) {
+        self.update_next_state(runtime, computations, region);
+        let round = runtime.get_next_round();
+        self.written.retain(|(other, _)| *other == round);
+        for state in
+            Vec::from_iter(self.without_iterations.iter().chain(runtime.find_next_state(region)).cloned())
+        {
+            let tables = &runtime.get_member_state().tables;
+            if self.written.insert((round, state.round)) && !tables.has_state(region, state.round) {
+                let table = Table::new(Vec::new()).add_state(&state);
+                if tables.has_room(&table) {
+                    runtime.store.modify_state().member.tables.insert_table(
+                        Arc::new(table),
+                        region,
+                        round,
+                        None,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Keeps [`Runtime::next_states`] up to date for `region`.
+    fn update_next_state(&mut self, runtime: &mut Runtime, computations: &mut Computations, region: ZoneId) {
         let latest = runtime.get_latest_proposal().clone();
         let Some((round, header)) = latest.find_unsaved_round(Some(region)).zip(latest.get_header()) else {
-            self.unsaved = None;
+            *self = Self::default();
             runtime.next_states.remove(&region);
             return;
         };
         if runtime.find_next_state(region).is_some() {
             return;
         }
-        self.unsaved.take_if(|(other, _)| *other != round);
+        if self.unsaved.take_if(|(other, _)| *other != round).is_some() {
+            self.without_iterations = None;
+        }
         let (_, since) = *self.unsaved.get_or_insert((round, runtime.environment.now));
         let id = Computations::compute_binding_id(round);
         let mut computation = computations.find_binding(round);
+        if let Some(computation) = computation.as_mut().filter(|_| self.without_iterations.is_none())
+            && (0..computation.history.len()).any(|index| computation.has_begun_iteration(index))
+            && let NextState::Ready(state) = compute_state(
+                &runtime.environment,
+                computation,
+                region,
+                Round(round.0 + StateVersion::WITHOUT_ITERATIONS),
+            )
+        {
+            self.without_iterations = Some(state);
+        }
         let next = match &mut computation {
             Some(computation) => {
                 compute_state(&runtime.environment, computation, region, header.get_next_state_round())

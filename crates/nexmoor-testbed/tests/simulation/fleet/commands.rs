@@ -347,11 +347,21 @@ fn only_a_survivor_that_has_seen_the_latest_change_offers_its_values() {
 }
 
 #[test]
-fn an_epoch_without_any_loss_makes_the_values_unknown_until_they_are_signed() {
+fn an_epoch_without_any_loss_keeps_the_values() {
     let scenario = create_small_scenario(9);
     let mut simulation = start_simulation(&scenario, 1);
     acknowledge_limit(&mut simulation, 0, 10.0);
     start_unsigned_epoch(&mut simulation, &scenario.deployment, 0..9);
+    wait_for_value(&mut simulation, 2, 4.0, 30.0);
+    assert_eq!(get_used_limit(&simulation, 0), Some(10.0));
+}
+
+#[test]
+fn an_epoch_that_loses_a_council_member_makes_the_values_unknown_until_they_are_signed() {
+    let scenario = create_small_scenario(9);
+    let mut simulation = start_simulation(&scenario, 1);
+    acknowledge_limit(&mut simulation, 0, 10.0);
+    start_unsigned_epoch(&mut simulation, &scenario.deployment, 0..8);
     assert_unknown_values(&simulation, 0);
     let version = submit_update(&mut simulation, &scenario.deployment, 0);
     simulation.run_for(120.0);

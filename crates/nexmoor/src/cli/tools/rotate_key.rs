@@ -200,7 +200,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         };
         let epoch = match key {
             RotatedKey::Daily => "",
-            RotatedKey::Operator => "New epoch: every device that will not get this manifest must be stopped now.\nAfter the switch, answers are partial until you have checked the values below, and signed them again with `nexmoor update-manifest --keep-values`.\n",
+            RotatedKey::Operator => "New epoch: every device that will not get this manifest must be stopped now.\nThe stored state and the values below continue. If answers show unknown_values after the switch, check the values, and sign them again with `nexmoor update-manifest --keep-values`.\n",
         };
         let suspended = match &summary.retained_suspensions[..] {
             [] => "none".into(),

@@ -5,12 +5,12 @@ use std::ops::Range;
 use nexmoor_core::manifest::Setting;
 use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_plan::NewEpoch;
+use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 
 use super::super::{add_fault, add_link, add_partition, submit_update};
-use super::{ALLOCATION, GROUNDWATER, PERIOD_S, ROW_COUNT, Run, create_scenario};
+use super::{ALLOCATION, GROUNDWATER, PERIOD_S, ROW_COUNT, Run, create_scenario, get_demand};
 use crate::schedules::drop_items;
 use crate::support::get_seeds;
 
@@ -78,8 +78,14 @@ fn a_lost_state_is_partial_until_the_operator_sets_it() {
     let scenario = create_scenario("direct");
     let (mut run, mut deployment) = (Run::new(&scenario, 3), scenario.deployment);
     run.run_until(2, 30.0);
+    // Every holder of the tables loses its disk.
+    (0..ROW_COUNT as u32).for_each(|device| add_fault(&mut run.simulation, FaultKind::WipeDisk, device, 1.0));
+    run.run_until(2, 35.0);
     deployment.new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost: Vec::new() });
     submit_update(&mut run.simulation, &deployment, 0);
+    for device in 0..ROW_COUNT {
+        run.simulation.submit_input(NodeId(device as u32), &[get_demand(device)]).unwrap();
+    }
     run.run_until(5, 30.0);
     assert_eq!(run.list_binding_reasons(ALLOCATION), [Some(Reason::StateLost)]);
     // Another manifest does not restore it.
@@ -216,4 +222,61 @@ fn a_manifest_that_sets_the_state_does_not_wait_for_a_stopped_log() {
     submit_update(&mut run.simulation, &scenario.deployment, 0);
     run.run_until(9, 0.0);
     assert_eq!(run.simulation.get_manifest_version(NodeId(0)), 3);
+}
+
+/// Ends all power just after the decision of cycle 2, so that no disk holds the state after that round.
+fn interrupt_binding_round(run: &mut Run, devices: Range<u32>, duration_s: f64) {
+    run.run_until(2, 4.0);
+    while !run.bound_cycles.contains(&2) {
+        run.run_until(0, run.simulation.get_time_s() + 0.01);
+    }
+    for device in 0..ROW_COUNT as u32 {
+        let duration_s = if devices.contains(&device) { 1.0 } else { duration_s };
+        add_fault(&mut run.simulation, FaultKind::Crash, device, duration_s);
+    }
+}
+
+/// The operator submits at one of seven running devices, or at a device without a running neighbor.
+#[test]
+fn a_manifest_that_is_submitted_during_an_outage_does_not_lose_the_state() {
+    for devices in [20..27, 20..21] {
+        let scenario = create_scenario("direct");
+        let mut run = Run::new(&scenario, 2);
+        interrupt_binding_round(&mut run, devices, 4.0 * PERIOD_S);
+        run.run_until(3, 30.0);
+        submit_update(&mut run.simulation, &scenario.deployment, 20);
+        // The others return without a quorum at first, and so spend the activation delay beside a device that has switched.
+        run.run_until(6, 0.0);
+        add_partition(&mut run.simulation, [0..7, 7..30], 3.0 * PERIOD_S);
+        assert_state_is_kept(run, 12);
+    }
+}
+
+#[test]
+fn a_device_that_was_off_at_the_submission_does_not_end_the_wait_for_the_state() {
+    let scenario = create_scenario("direct");
+    let mut run = Run::new(&scenario, 2);
+    run.run_until(1, 50.0);
+    add_fault(&mut run.simulation, FaultKind::Crash, 22, 30.0);
+    run.run_until(2, 0.0);
+    submit_update(&mut run.simulation, &scenario.deployment, 0);
+    interrupt_binding_round(&mut run, 20..27, 5.0 * PERIOD_S);
+    assert_state_is_kept(run, 10);
+}
+
+#[test]
+fn an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state() {
+    let scenario = create_scenario("direct");
+    let mut run = start_update_before_binding_round(&scenario);
+    while run.list_binding_reasons(GROUNDWATER) != [None] {
+        run.run_until(0, run.simulation.get_time_s() + 0.05);
+    }
+    // Every device returns, and six council members have empty disks.
+    (0..7).for_each(|device| add_fault(&mut run.simulation, FaultKind::WipeDisk, device, 1.0));
+    run.run_until(5, 0.0);
+    assert_eq!(run.simulation.get_manifest_version(NodeId(20)), 1);
+    let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost: Vec::new() });
+    submit_update(&mut run.simulation, &Deployment { new_epoch, ..scenario.deployment }, 20);
+    run.run_until(9, 50.0);
+    assert_eq!(run.check_answers(0)[&9], ROW_COUNT);
 }

@@ -4,6 +4,7 @@ mod allotments;
 mod aquifer;
 mod previous_values;
 mod random_faults;
+mod recovery;
 mod sensors;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -32,7 +32,7 @@ const LAST_FAULT_CYCLE: usize = 6;
 const LAST_CYCLE: usize = 12;
 
 /// Returns a ring of `device_count` devices. Only the method `direct` has curtailment, which reads the last heads.
-fn build_district(device_count: usize, method: &str) -> Deployment {
+pub(super) fn build_district(device_count: usize, method: &str) -> Deployment {
     let count = device_count as u32;
     let entries = (0..count).flat_map(|row| {
         let next = (row + 1) % count;
@@ -77,7 +77,7 @@ fn build_district(device_count: usize, method: &str) -> Deployment {
     build_ring(builder.build().unwrap(), count)
 }
 
-fn start_run(deployment: &Deployment, seed: u64) -> Run {
+pub(super) fn start_run(deployment: &Deployment, seed: u64) -> Run {
     let scenario = Scenario::new(deployment.clone());
     Run::new(&scenario.add_readings(0, |index| vec![get_demand(index as usize)]), seed)
 }
@@ -134,7 +134,7 @@ impl District {
 
 /// Asserts that every settled binding answer matches the central solver. A round that no device has settled may have
 /// left out any of `uncounted_sets`.
-fn check_district(run: &Run, has_curtailment: bool, uncounted_sets: &[Vec<NodeId>]) {
+pub(super) fn check_district(run: &Run, has_curtailment: bool, uncounted_sets: &[Vec<NodeId>]) {
     let device_count = run.simulation.get_mesh().get_node_count();
     let allotments = ALLOTMENTS.map(|amount| amount * device_count as f64);
     let heads = vec![INITIAL_HEAD; device_count];
@@ -169,7 +169,7 @@ fn check_district(run: &Run, has_curtailment: bool, uncounted_sets: &[Vec<NodeId
     assert_eq!(run.simulation.get_violations(), []);
 }
 
-fn count_settled_devices(run: &Run, cycle: usize, stage_index: usize) -> usize {
+pub(super) fn count_settled_devices(run: &Run, cycle: usize, stage_index: usize) -> usize {
     let answers = list_binding_answers(&run.simulation)
         .filter(|(other, answer)| (*other, answer.stage_index, answer.reason) == (cycle, stage_index, None));
     BTreeSet::from_iter(answers.map(|(_, answer)| answer.node)).len()

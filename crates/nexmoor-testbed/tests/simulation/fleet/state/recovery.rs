@@ -1,0 +1,168 @@
+//! The state and the operator's values across epochs and lost regions, against the central solver of `random_faults`.
+
+use std::collections::BTreeSet;
+
+use nexmoor_core::manifest::Link;
+use nexmoor_core::{NodeId, Reason};
+use nexmoor_plan::{Deployment, NewEpoch};
+use nexmoor_testbed::fault::FaultKind;
+
+use super::super::{add_fault, add_link, submit_update};
+use super::random_faults::{build_district, check_district, count_settled_devices, start_run};
+use super::{ALLOCATION, GROUNDWATER, PERIOD_S, Run};
+
+const DEVICE_COUNT: usize = 48;
+/// The other devices are a quorum without one region and its sites.
+const LARGE_DEVICE_COUNT: usize = 120;
+const SUSPENDED: NodeId = NodeId(7);
+const QUOTA: f64 = 9000.0;
+
+/// Returns a ring with further links, which stays connected without its council.
+fn build_dense_district(device_count: usize, method: &str) -> Deployment {
+    let (mut deployment, count) = (build_district(device_count, method), device_count as u32);
+    (0..count).for_each(|index| add_link(&mut deployment, [index, (index + 11) % count]));
+    deployment
+}
+
+/// Returns a run in cycle 1 with an acknowledged quota and suspension, in which no operator confirms anything.
+fn start_district(deployment: &Deployment) -> Run {
+    let mut run = start_run(deployment, 1);
+    run.simulation.set_keeps_values(false);
+    run.run_until(0, 30.0);
+    run.simulation.submit_parameter(NodeId(0), "quota", QUOTA).unwrap();
+    run.simulation.submit_suspension(NodeId(0), vec![SUSPENDED.0.to_string()]).unwrap();
+    run.run_until(1, 50.0);
+    run
+}
+
+/// Runs until some device has its share of cycle 2, which no table includes yet.
+fn run_until_first_share(run: &mut Run) {
+    run.run_until(2, 4.0);
+    while count_settled_devices(run, 2, ALLOCATION) == 0 {
+        run.run_until(0, run.simulation.get_time_s() + 0.05);
+    }
+}
+
+/// Submits an epoch without the `lost` devices, and returns the device that has got it.
+fn submit_epoch(run: &mut Run, deployment: &Deployment, lost: &[NodeId]) -> NodeId {
+    let entry = run.simulation.get_mesh().get_nodes().find(|node| !lost.contains(node)).unwrap();
+    let lost = lost.iter().map(|node| node.0.to_string()).collect();
+    let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost });
+    submit_update(&mut run.simulation, &Deployment { new_epoch, ..deployment.clone() }, entry.0);
+    entry
+}
+
+fn crash_devices(run: &mut Run, nodes: &[NodeId], duration_s: f64) {
+    nodes.iter().for_each(|node| add_fault(&mut run.simulation, FaultKind::Crash, node.0, duration_s));
+}
+
+/// Asserts that every settled answer so far is the central solver's, and that `device_count` devices have one in `cycle`.
+#[track_caller]
+fn assert_state_continues(run: &mut Run, method: &str, cycle: usize, device_count: usize) {
+    run.run_until(cycle, PERIOD_S - 1.0);
+    let reasons = run.list_binding_reasons(GROUNDWATER);
+    assert_eq!(count_settled_devices(run, cycle, GROUNDWATER), device_count, "{method}: {reasons:?}");
+    check_district(run, method == "direct", &[vec![SUSPENDED]]);
+}
+
+#[test]
+fn an_epoch_of_a_healthy_mesh_keeps_the_state_and_the_values_without_a_confirmation() {
+    for (method, is_saved) in [("direct", true), ("direct", false), ("jacobi", false)] {
+        let deployment = build_dense_district(24, method);
+        let mut run = start_district(&deployment);
+        if !is_saved {
+            run_until_first_share(&mut run);
+        }
+        submit_epoch(&mut run, &deployment, &[]);
+        assert_state_continues(&mut run, method, 5, 24);
+        let status = run.simulation.get_agent(NodeId(3)).unwrap().get_command_status();
+        let expected = nexmoor_core::command::Assignment::Parameter("quota".into(), Some(QUOTA));
+        assert_eq!(status.find_value(Some("quota")).unwrap().assignment, Some(expected));
+        let answers = run.simulation.get_agent(NodeId(3)).unwrap().get_binding_answers();
+        assert_eq!(
+            (run.simulation.get_manifest_version(NodeId(3)), &answers[0].suspended[..]),
+            (2, &[SUSPENDED][..])
+        );
+    }
+}
+
+/// The council loses so many members that the survivors prove a checkpoint, or so many that they prove none.
+#[test]
+fn an_epoch_after_the_loss_of_a_quorum_continues_the_state_once_the_operator_confirms() {
+    for (lost_count, is_saved) in [(6, true), (6, false), (11, true), (11, false)] {
+        let deployment = build_dense_district(DEVICE_COUNT, "direct");
+        let mut run = start_district(&deployment);
+        let lost = list_expendable_members(&run, lost_count);
+        if !is_saved {
+            run_until_first_share(&mut run);
+        }
+        crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
+        let entry = submit_epoch(&mut run, &deployment, &lost);
+        run.run_until(5, 30.0);
+        let reason = run.simulation.get_agent(entry).unwrap().get_answers()[ALLOCATION].reason;
+        assert!(matches!(reason, Some(Reason::UnknownValues | Reason::MissingDevices)), "{reason:?}");
+        assert_eq!(run.bound_cycles.last(), Some(&(2 - usize::from(is_saved))));
+        run.simulation.keep_values(entry, 2);
+        // The lost devices return with their inputs, which no survivor can prove to be the latest.
+        assert_state_continues(&mut run, "direct", 8, DEVICE_COUNT);
+    }
+}
+
+/// Returns `count` council members, of which as few as possible are site members.
+fn list_expendable_members(run: &Run, count: usize) -> Vec<NodeId> {
+    let configuration = run.simulation.get_mesh().get_first_configuration();
+    let mut members = configuration.council.members.clone();
+    members.sort_by_key(|node| configuration.regions.iter().filter(|sites| sites.contains(*node)).count());
+    members.truncate(count);
+    members
+}
+
+/// Returns a grid of 6 by 20 devices with diagonal links. The sites of its outer regions lie apart from the roots.
+fn build_grid_district() -> Deployment {
+    let mut deployment = build_district(LARGE_DEVICE_COUNT, "direct");
+    let pairs =
+        (0..LARGE_DEVICE_COUNT as u32).flat_map(|second| (0..second).map(move |first| [first, second]));
+    let is_adjacent =
+        |[first, second]: &[u32; 2]| second / 6 - first / 6 <= 1 && (first % 6).abs_diff(second % 6) <= 1;
+    let link = deployment.links[0];
+    deployment.links =
+        pairs.filter(is_adjacent).map(|nodes| Link { nodes: nodes.map(NodeId), ..link }).collect();
+    deployment.workflow.policy.region_size = 40;
+    deployment
+}
+
+/// Returns the devices of a region and its site members, whose loss leaves the council its quorum.
+fn list_region_holders(run: &Run) -> (Vec<NodeId>, Vec<NodeId>) {
+    let (mesh, configuration) =
+        (run.simulation.get_mesh(), run.simulation.get_mesh().get_first_configuration());
+    let regions = mesh.get_regions().iter().zip(&configuration.regions).map(|(region, sites)| {
+        let devices = mesh.get_zone_nodes(*region).to_vec();
+        let holders = BTreeSet::from_iter(devices.iter().copied().chain(sites.list_members()));
+        (devices, Vec::from_iter(holders))
+    });
+    let count_members =
+        |holders: &[NodeId]| holders.iter().filter(|node| configuration.council.contains(**node)).count();
+    regions.min_by_key(|(_, holders)| count_members(holders)).unwrap()
+}
+
+#[test]
+fn suspending_a_region_whose_sites_are_all_unreachable_keeps_the_state() {
+    for is_saved in [true, false] {
+        let mut run = start_district(&build_grid_district());
+        let (devices, holders) = list_region_holders(&run);
+        if !is_saved {
+            run.run_until(2, 4.0);
+            while count_settled_devices(&run, 2, GROUNDWATER) < LARGE_DEVICE_COUNT {
+                run.run_until(0, run.simulation.get_time_s() + 0.05);
+            }
+        }
+        crash_devices(&mut run, &holders, 5.0 * PERIOD_S);
+        let entry = run.simulation.get_mesh().get_nodes().find(|node| !holders.contains(node)).unwrap();
+        run.simulation
+            .submit_suspension(entry, devices.iter().map(|node| node.0.to_string()).collect())
+            .unwrap();
+        assert_state_continues(&mut run, "direct", 5, LARGE_DEVICE_COUNT - holders.len());
+        run.simulation.submit_suspension(entry, Vec::new()).unwrap();
+        assert_state_continues(&mut run, "direct", 9, LARGE_DEVICE_COUNT);
+    }
+}
