@@ -22,6 +22,7 @@ mod lineage;
 mod link_local;
 mod local_acknowledgments;
 mod operator_commands;
+mod plan_history;
 mod power_failure;
 mod pubsub;
 mod refused_writes;
