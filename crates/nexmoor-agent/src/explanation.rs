@@ -54,6 +54,12 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             "Write the current state into the initial values of the stage that the detail names, raise its state_version, \
              and run `nexmoor plan` and `nexmoor update-manifest`.",
         ),
+        Reason::ClockBehindState => (
+            "The clocks have stepped back behind the time of a stored state. Either they are behind now, or they were ahead.",
+            "If the clocks are wrong, set them, and the state continues. If they are right, the state includes time that never \
+             passed: write the true state into the initial values of the stage that the detail names and raise its \
+             state_version, or keep its values with a new epoch.",
+        ),
         Reason::Infeasible => (
             "The problem has no solution, as when the devices' minimums add up to more than the quota.",
             "Correct the minimums of the devices that the detail names, or raise the quota or cap.",

@@ -66,6 +66,8 @@ pub enum Reason {
     StatePending,
     /// The state that the stage reads is lost, until the operator sets it.
     StateLost,
+    /// The clocks have stepped back behind the time of a state that the stage keeps, reads or changes.
+    ClockBehindState,
 }
 
 /// One stage's answer at one device. Its encoding is part of the archive's format, which stores the skipped fields once

@@ -52,7 +52,7 @@ pub(crate) fn find_state_error(
     own.into_iter().chain(workflow.list_previous_indexes(&workflow.stages[stage_index])).find_map(|index| {
         let name = &workflow.stages[index].name;
         match statuses.get(index)? {
-            StateStatus::Initial | StateStatus::After(_) => None,
+            StateStatus::Initial | StateStatus::After(_) | StateStatus::Timed(_) => None,
             StateStatus::Pending => Some(StageError::new(
                 Reason::StatePending,
                 format!(

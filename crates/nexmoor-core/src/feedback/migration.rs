@@ -101,6 +101,11 @@ pub(crate) fn derive_state(
             ..series
         }
     };
-    let series = Vec::from_iter(manifest.workflow.list_state_histories().map(derive_series));
+    let mut series = Vec::from_iter(manifest.workflow.list_state_histories().map(derive_series));
+    // An epoch starts in the cycle after its plan, so it tells the operator's time.
+    if let Some(epoch) = manifest.lineage.epoch.filter(|_| manifest.starts_epoch()) {
+        let cycle = manifest.workflow.policy.locate_cycle(epoch.start_time).0.saturating_sub(1);
+        series.iter_mut().for_each(|series| series.status = series.status.confirm_clocks(cycle));
+    }
     (!series.is_empty()).then_some(RegionState { round: Round(0), series })
 }

@@ -5,6 +5,8 @@ use alloc::string::String;
 use core::str::FromStr;
 
 const DAY_S: i64 = 86_400;
+/// Every offset is within half of this of 0.
+const OFFSET_RANGE_S: i64 = 1 << 23;
 /// From Thursday, the first day of Unix time.
 const WEEKDAYS: [&str; 7] = ["thursday", "friday", "saturday", "sunday", "monday", "tuesday", "wednesday"];
 const EXPECTED_FORMAT: &str = "expected never, every 12h, daily, weekly monday, monthly 1 or yearly 04-01, with a day \
@@ -94,6 +96,29 @@ fn count_months(unix_day: i64) -> i64 {
 }
 
 impl Recurrence {
+    /// Returns a positive integer that holds the offset, and a hash of the length.
+    pub fn to_code(&self) -> f64 {
+        let length = match self.length {
+            Length::Unlimited => [0, 0],
+            Length::Seconds(length_s) => [length_s, -1],
+            Length::Months(count, first) => [count, first],
+        };
+        let hash = crate::crypto::Digest::compute("recurrence", &length).to_short() % (1 << 24);
+        (hash as i64 * OFFSET_RANGE_S + OFFSET_RANGE_S / 2 + self.offset_s) as f64
+    }
+
+    /// Returns the recurrence of `code`, if it differs from this one only by its offset. Each of its periods has the number
+    /// of this one's period that starts nearest to it.
+    pub fn align_former(&self, code: f64) -> Option<Self> {
+        let (code, own_code) = (code as i64, self.to_code() as i64);
+        (code != own_code && code / OFFSET_RANGE_S == own_code / OFFSET_RANGE_S).then_some(())?;
+        let shift_s = match self.length {
+            Length::Seconds(length_s) => (code - own_code + length_s / 2).rem_euclid(length_s) - length_s / 2,
+            Length::Unlimited | Length::Months(..) => code - own_code,
+        };
+        Some(Self { offset_s: self.offset_s + shift_s, ..*self })
+    }
+
     /// Returns the number of the period that holds the Unix time `time_s`.
     pub fn locate_period(&self, time_s: u64) -> i64 {
         let time_s = time_s.min(1 << 50) as i64 - self.offset_s;
@@ -132,6 +157,16 @@ mod tests {
                 [start_s - 1, start_s, end_s - 1, end_s].map(|time_s| recurrence.locate_period(time_s));
             assert_eq!(periods.map(|period| period - periods[0]), [0, 1, 1, 2], "{text}");
         }
+    }
+
+    #[test]
+    fn a_former_offset_numbers_its_periods_as_the_nearest_present_ones() {
+        let [daily, early, weekly] =
+            ["daily 23:00", "daily 01:00", "weekly"].map(|text| text.parse::<Recurrence>().unwrap());
+        let (former, noon_s) = (daily.align_former(early.to_code()).unwrap(), 1_803_859_200 + 12 * 3600);
+        assert_eq!(former.locate_period(noon_s), daily.locate_period(noon_s));
+        assert_eq!(former.locate_period(noon_s + 12 * 3600) + 1, daily.locate_period(noon_s + 12 * 3600));
+        assert_eq!([daily, weekly].map(|other| daily.align_former(other.to_code())), [None; 2]);
     }
 
     #[test]

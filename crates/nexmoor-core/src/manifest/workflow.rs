@@ -231,7 +231,12 @@ pub struct Policy {
 
 impl Policy {
     /// The [`Self::numerics_version`] of every new plan.
-    pub const NUMERICS_VERSION: u8 = 2;
+    pub const NUMERICS_VERSION: u8 = 3;
+
+    /// Returns whether a stage's state has a [`StateTime`](crate::stage::StateTime), as from [`Self::numerics_version`] 3 on.
+    pub fn has_timed_state(&self) -> bool {
+        self.numerics_version >= 3
+    }
 
     /// Returns whether stages compute as in the releases before 0.4.0. See [`Self::numerics_version`].
     pub fn has_legacy_numerics(&self) -> bool {

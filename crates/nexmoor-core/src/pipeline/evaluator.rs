@@ -5,6 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
+use super::state_time::has_timed_state;
 use crate::environment::Environment;
 use crate::feedback::RegionState;
 use crate::ids::collect_unique_ids;
@@ -31,6 +32,16 @@ pub(super) fn list_dependent_stages(mesh: &Mesh, is_source: impl Fn(usize) -> bo
         }
     }
     indexes
+}
+
+/// Which upstream values a device may have.
+#[derive(Clone, Copy, PartialEq)]
+enum UpstreamRule {
+    Settled,
+    /// A stage without a value at the device fails only an operand that reads it.
+    Optional,
+    /// A value may exceed the tolerance. A state includes such a value with its error bound, and no answer rests on it.
+    Computed,
 }
 
 #[derive(Clone)]
@@ -72,7 +83,10 @@ impl Evaluator {
     pub fn get_context<'a>(&'a self, mesh: &'a Mesh) -> Context<'a> {
         let contributor_count = self.header.membership.contributor_count;
         let fixed_time = Duration::from_secs(self.header.inputs_fixed_s);
-        let cycle = self.header.binding_cycle.or_else(|| Some(mesh.get_policy().locate_cycle(fixed_time).0));
+        let cycle = self.header.binding_cycle.or_else(|| {
+            let cycle = mesh.get_policy().locate_cycle(fixed_time).0;
+            Some(cycle + u64::from(self.header.previous_binding_cycle == Some(cycle)))
+        });
         let state = StateFacts { statuses: &self.header.state.statuses, surveys: &self.surveys };
         Context {
             mesh,
@@ -126,14 +140,12 @@ impl Evaluator {
     }
 
     /// Returns the device `member` as the stage at `stage_index` sees it. Each stage that it depends on is evaluated once.
-    ///
-    /// With `tolerates_errors`, an upstream stage without a value at the device fails only an operand that reads it.
     fn add_upstream_values<'a>(
         &self,
         environment: &Environment,
         stage_index: usize,
         member: &Member<'a>,
-        tolerates_errors: bool,
+        rule: UpstreamRule,
     ) -> Result<Member<'a>, StageError> {
         let Workflow { stages, policy, .. } = &environment.mesh.get_manifest().workflow;
         let mut is_needed = vec![false; stage_index + 1];
@@ -150,14 +162,19 @@ impl Evaluator {
         let mut values = BTreeMap::new();
         for index in (0..stage_index).filter(|index| is_needed[*index]) {
             let value = match self.evaluate_member(environment, index, || build_member(index, &values)) {
-                Ok(estimate) if estimate.relative_error > policy.tolerance => Err(StageError::new(
-                    Reason::WaitingForUpstream,
-                    "an upstream value exceeds the tolerance",
-                )),
+                Ok(estimate)
+                    if estimate.relative_error > policy.tolerance && rule != UpstreamRule::Computed =>
+                {
+                    Err(StageError::new(
+                        Reason::WaitingForUpstream,
+                        "an upstream value exceeds the tolerance",
+                    ))
+                }
                 estimate => estimate.map(Settled),
             };
             // A value that is out of range voids the model at the other devices too.
-            let is_tolerated = |error: &StageError| tolerates_errors && error.reason != Reason::OutOfRange;
+            let is_tolerated =
+                |error: &StageError| rule == UpstreamRule::Optional && error.reason != Reason::OutOfRange;
             values.insert(
                 index,
                 value.or_else(|error| is_tolerated(&error).then(Settled::new_unavailable).ok_or(error)),
@@ -175,9 +192,38 @@ impl Evaluator {
         node: NodeId,
         input: Option<&'a [f64]>,
     ) -> Result<Member<'a>, StageError> {
-        let tolerates_errors = input.is_none() && !environment.mesh.get_policy().has_legacy_numerics();
+        if self.has_deferred_round(stage_index) && has_timed_state(environment, stage_index) {
+            return self.build_state_member(environment, stage_index, node, input);
+        }
+        let is_optional = input.is_none() && !environment.mesh.get_policy().has_legacy_numerics();
+        let rule = if is_optional { UpstreamRule::Optional } else { UpstreamRule::Settled };
+        self.add_upstream_values(environment, stage_index, &self.build_bare_member(node, input), rule)
+    }
+
+    /// Returns whether the stage at `stage_index` completes a deferred round, so that it must not wait for upstream values.
+    pub(super) fn has_deferred_round(&self, stage_index: usize) -> bool {
+        let time = self.header.state.statuses.get(stage_index).and_then(|status| status.get_time());
+        time.is_some_and(|time| time.deferred_cycle.is_some())
+    }
+
+    /// Returns a device as the state of the stage at `stage_index` includes it: with each upstream value that is computed,
+    /// or else without an input.
+    pub(super) fn build_state_member<'a>(
+        &self,
+        environment: &Environment,
+        stage_index: usize,
+        node: NodeId,
+        input: Option<&'a [f64]>,
+    ) -> Result<Member<'a>, StageError> {
+        if !has_timed_state(environment, stage_index) {
+            return self.build_member(environment, stage_index, node, input);
+        }
         let member = self.build_bare_member(node, input);
-        self.add_upstream_values(environment, stage_index, &member, tolerates_errors)
+        self.add_upstream_values(environment, stage_index, &member, UpstreamRule::Computed).or_else(|_| {
+            let spec = &environment.mesh.get_manifest().workflow.stages[stage_index];
+            let upstream = vec![Settled::new_unavailable(); spec.upstream.len()];
+            Ok(Member { input: None, upstream, ..member })
+        })
     }
 
     /// Returns the value of a finished stage at `node`, whose input in this round is `input`.
@@ -190,7 +236,7 @@ impl Evaluator {
     ) -> Result<Estimate, StageError> {
         let member = self.build_bare_member(node, input);
         self.evaluate_member(environment, stage_index, || {
-            self.add_upstream_values(environment, stage_index, &member, false)
+            self.add_upstream_values(environment, stage_index, &member, UpstreamRule::Settled)
         })
     }
 

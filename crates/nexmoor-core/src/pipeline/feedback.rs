@@ -5,9 +5,10 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::evaluator::Evaluator;
+use super::state_time::{find_contradicted_cycle, has_timed_state};
 use crate::environment::Environment;
 use crate::feedback::{Elements, RegionState, Series, label_values};
-use crate::stage::{FinishedDevice, Payload, StageError, Stateful};
+use crate::stage::{FinishedDevice, Payload, StageError, StateTime, Stateful};
 use crate::wire::{StageState, StateStatus};
 use crate::{NodeId, Reason, Round, ZoneId};
 
@@ -56,12 +57,15 @@ impl FinishedRegion<'_> {
         upstream.all(|index| !omitted.contains(&index)).then_some(())?;
         let (context, member) = (
             evaluator.get_context(mesh),
-            &evaluator.build_member(environment, stage_index, node, input).ok()?,
+            &evaluator.build_state_member(environment, stage_index, node, input).ok()?,
         );
         if omitted.contains(&stage_index) {
             return stage.defer_round(&context, member).ok();
         }
-        let StageState::Done(result) = &evaluator.stages[stage_index] else { return None };
+        let StageState::Done(result) = &evaluator.stages[stage_index] else {
+            let held = || member.stored.get_elements(stage_index).into();
+            return Some(stage.defer_round(&context, member).unwrap_or_else(|_| held()));
+        };
         let cell_result =
             evaluator.cell_results.get(&(stage_index, mesh.get_cell(node))).unwrap_or(&no_details);
         let evaluate_stage = &|index| match omitted.contains(&index) {
@@ -93,6 +97,29 @@ impl FinishedRegion<'_> {
         settled.map(|estimate| label_values(mesh, node, &estimate.values)).or(held.cloned())
     }
 
+    /// Returns the time of the state of `stage` after the round that binds `cycle`, or `None` if its elements stay.
+    fn advance_time(&self, (stage_index, stage): (usize, &dyn Stateful), cycle: u64) -> Option<StateTime> {
+        let Self { environment, evaluator, omitted, .. } = self;
+        let (mesh, context) = (&*environment.mesh, evaluator.get_context(&environment.mesh));
+        let time = context.get_state_time(stage_index);
+        if let (StageState::Done(result), false) =
+            (&evaluator.stages[stage_index], omitted.contains(&stage_index))
+        {
+            let cycle = time.map_or(cycle, |time| time.cycle.max(cycle));
+            return Some(StateTime::new(cycle, stage.bound_error(&context, result)));
+        }
+        // Nothing was allocated unless every upstream stage has a result.
+        let mut upstream = mesh.get_manifest().workflow.stages[stage_index].get_upstream_indexes();
+        let has_values = upstream
+            .all(|index| omitted.contains(&index) || matches!(evaluator.stages[index], StageState::Done(_)));
+        let is_deferred = has_values && (omitted.contains(&stage_index) || stage.completes_deferred_rounds());
+        (is_deferred && find_contradicted_cycle(environment, &context, stage_index).is_none())
+            .then_some(())?;
+        let time = time.unwrap_or(StateTime::new(cycle.saturating_sub(1), 0.0));
+        let deferred_cycle = time.deferred_cycle.or(stage.completes_deferred_rounds().then_some(cycle));
+        Some(StateTime { deferred_cycle, ..time })
+    }
+
     /// Returns the state of the stage at `stage_index` after the round, or `None` if it is lost.
     fn advance_series(&self, stage_index: usize) -> Option<Series> {
         let Self { environment, evaluator, region, .. } = self;
@@ -100,12 +127,22 @@ impl FinishedRegion<'_> {
             (&environment.mesh.get_manifest().workflow.stages[stage_index], evaluator.header.binding_cycle?);
         let is_lost = evaluator.header.state.statuses.get(stage_index) == Some(&StateStatus::Lost);
         let held = evaluator.region_states.get(region)?.find_series(spec).filter(|_| !is_lost);
-        let (is_omitted, has_elements) =
-            (self.omitted.contains(&stage_index), environment.stages[stage_index].get_state().is_some());
-        let cycle = match &evaluator.stages[stage_index] {
-            _ if is_omitted && has_elements => held?.status.get_cycle().unwrap_or(cycle.saturating_sub(1)),
-            StageState::Done(_) if !is_omitted => cycle,
-            StageState::Failed(_) if has_elements => return None,
+        let (is_omitted, stage) =
+            (self.omitted.contains(&stage_index), environment.stages[stage_index].get_state());
+        let status = match (&evaluator.stages[stage_index], stage) {
+            (_, Some(stage)) if has_timed_state(environment, stage_index) => {
+                let Some(time) = self.advance_time((stage_index, stage), cycle) else {
+                    // The header's status also has the steps of the clocks.
+                    let status = *evaluator.header.state.statuses.get(stage_index)?;
+                    return Some(Series { status, ..held?.clone() });
+                };
+                StateStatus::Timed(time)
+            }
+            (_, Some(_)) if is_omitted => {
+                StateStatus::After(held?.status.get_cycle().unwrap_or(cycle.saturating_sub(1)))
+            }
+            (StageState::Done(_), _) if !is_omitted => StateStatus::After(cycle),
+            (StageState::Failed(_), Some(_)) => return None,
             _ => return held.cloned(),
         };
         let nodes = environment.mesh.get_zone_nodes(*region).iter().enumerate();
@@ -113,10 +150,10 @@ impl FinishedRegion<'_> {
             self.advance_device(stage_index, *node, held.and_then(|series| series.devices.get(position)))
         });
         let mut devices: Vec<Elements> = devices.collect::<Option<_>>()?;
-        if environment.stages[stage_index].get_state().is_some_and(Stateful::is_additive) {
+        if stage.is_some_and(Stateful::is_additive) {
             merge_equal_keys(&mut devices);
         }
-        Some(Series::new(spec, StateStatus::After(cycle), devices))
+        Some(Series::new(spec, status, devices))
     }
 
     /// Returns the state that includes the round, under the id `round`.

@@ -46,8 +46,16 @@ pub(super) fn reduce_tree(
             .collect::<Result<_, _>>()?;
         algorithm.reduce_zone(context, query, zone, &children.iter().map(Some).collect::<Vec<_>>())
     });
+    // Without an iteration, each member computes a cell's detail by itself, so it need not fit a message.
+    let is_local = context.mesh.get_policy().has_timed_state()
+        && query.iteration.is_none()
+        && context.mesh.get_zone(zone).children.is_empty()
+        && context.mesh.find_region_index(zone).is_none();
+    let is_valid_detail = |detail: &Payload| {
+        detail.is_valid() || (is_local && detail.reals.iter().all(|real| real.is_finite()))
+    };
     let is_valid =
-        |reduction: &Reduction| reduction.upward.is_valid() && reduction.detail.iter().all(Payload::is_valid);
+        |reduction: &Reduction| reduction.upward.is_valid() && reduction.detail.iter().all(is_valid_detail);
     let Reduction { upward, detail } = sanitize_result(reduction, is_valid)?;
     details.extend(detail.map(|detail| (zone, Arc::new(detail))));
     Ok(upward)

@@ -209,8 +209,9 @@ impl Evaluator {
         else {
             return false;
         };
+        // Every region's state must follow the values that the root has already used.
         let build_member =
-            |node: &NodeId| self.build_member(environment, stage_index, *node, get_input(*node));
+            |node: &NodeId| self.build_state_member(environment, stage_index, *node, get_input(*node));
         let list_members = || mesh.get_zone_nodes(region).iter().map(build_member).collect();
         let results = stage.evaluate_region(&self.get_context(mesh), conclusion, region, &list_members);
         let results = sanitize_result(results, |results| results.iter().all(Payload::is_valid));

@@ -17,7 +17,7 @@ pub struct Context<'a> {
     pub contributor_count: u32,
     /// The excluded and suspended devices, ascending.
     pub inactive: &'a [NodeId],
-    /// The cycle that the round binds, or else the one in which it fixed its inputs.
+    /// The cycle that the round binds, or else the one that it previews: the first unbound one since it fixed its inputs.
     pub cycle: Option<u64>,
     /// What the round reads of the state between cycles.
     pub state: StateFacts<'a>,

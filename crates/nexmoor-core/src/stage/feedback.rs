@@ -5,7 +5,8 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::{Context, Estimate, Member, Payload, StageError};
+use super::{Context, Estimate, Member, Payload, StageError, StateTime};
+use crate::time::Duration;
 use crate::wire::StateStatus;
 use crate::{Mesh, NodeId};
 
@@ -61,6 +62,19 @@ impl Context<'_> {
         self.state.statuses.get(stage_index)?.get_cycle()
     }
 
+    /// Returns the time of the state of the stage at `stage_index`, once a binding round has changed it.
+    pub fn get_state_time(&self, stage_index: usize) -> Option<StateTime> {
+        self.state.statuses.get(stage_index)?.get_time()
+    }
+
+    /// Returns the Unix time of the plan that set the state of the stage at `stage_index`, while that state is the initial one.
+    pub fn find_initial_time(&self, stage_index: usize) -> Option<Duration> {
+        let is_initial = *self.state.statuses.get(stage_index)? == StateStatus::Initial;
+        let history = self.mesh.get_manifest().workflow.stages.get(stage_index)?.find_state_history()?;
+        let time_s = history.first_time_s.filter(|_| is_initial && self.mesh.get_policy().has_timed_state());
+        time_s.map(Duration::from_secs)
+    }
+
     /// Returns the number of cycles between [`Self::get_state_cycle`] and this round's, in which the stage had no result.
     pub fn count_skipped_cycles(&self, stage_index: usize) -> u64 {
         let cycles = self.cycle.zip(self.get_state_cycle(stage_index));
@@ -92,8 +106,7 @@ pub struct FinishedDevice<'a> {
 
 /// The state of a stage that is not just its last value. Every method must be a pure function.
 ///
-/// If the stage fails in a binding round, its state is lost. If it only waits for a failed upstream stage, that cycle
-/// counts as skipped.
+/// If the stage fails or waits in a binding round, it keeps its state, and that cycle counts as skipped.
 pub trait Stateful: Send + Sync {
     /// Returns the elements that `node` holds.
     fn list_elements(&self, mesh: &Mesh, node: NodeId) -> Vec<StateElement>;
@@ -116,8 +129,28 @@ pub trait Stateful: Send + Sync {
         device: &FinishedDevice<'_>,
     ) -> Result<Vec<f64>, StageError>;
 
-    /// Returns the elements of `member` after a binding round in which this stage's iteration has not finished. That cycle
-    /// counts as skipped, so the elements must retain its upstream values. By default the state is lost.
+    /// Returns a bound on the absolute error of the elements after a binding round with `result`, which the next round
+    /// reads as [`StateTime::get_absolute_error`].
+    fn bound_error(&self, _context: &Context<'_>, _result: &Payload) -> f64 {
+        0.0
+    }
+
+    /// Returns whether the stage's result depends on which of two `cycles` is the present one. It is then partial while the
+    /// clocks contradict its state by that much.
+    fn distinguishes_cycles(&self, _mesh: &Mesh, _cycles: [u64; 2]) -> bool {
+        true
+    }
+
+    /// Returns whether the stage completes a [deferred](Self::defer_round) round in the next one, which finds its cycle in
+    /// [`StateTime::deferred_cycle`]. That round runs even without upstream values, on members without an input, and the
+    /// stages that read this one's previous value wait for it.
+    fn completes_deferred_rounds(&self) -> bool {
+        false
+    }
+
+    /// Returns the elements of `member` after a binding round in which this stage's iteration has not finished, or in which
+    /// a stage that [completes deferred rounds](Self::completes_deferred_rounds) has failed. That cycle counts as skipped, so
+    /// the elements must retain its upstream values. By default an unfinished iteration loses the state.
     fn defer_round(&self, _context: &Context<'_>, _member: &Member<'_>) -> Result<Vec<f64>, StageError> {
         Err("the stage cannot defer a round".into())
     }

@@ -14,6 +14,7 @@ mod reducer;
 mod registry;
 mod settings;
 mod speculation;
+mod state_time;
 
 pub(crate) use self::algorithm::sanitize_result;
 pub use self::algorithm::{Algorithm, Estimate, Payload, Query, Reduction, StageError, Step, Survey};
@@ -33,3 +34,4 @@ pub use self::settings::Settings;
 pub use self::speculation::{
     Conclusion, Expansion, InputSample, Resolution, SpeculatedTerms, Speculation, Verdict,
 };
+pub use self::state_time::{BackwardStep, StateTime};

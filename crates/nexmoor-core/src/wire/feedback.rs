@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{ExtendedOption, Membership, ParameterState, RoundHeader, Summary, SuspensionState};
 use crate::Round;
 use crate::crypto::{Digest, decode_value};
+use crate::stage::StateTime;
 
 /// The state of one stage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +21,28 @@ pub enum StateStatus {
     Pending,
     /// No table has it.
     Lost,
+    /// [`Self::After`] for a [`Stateful`](crate::stage::Stateful) stage, from `numerics_version` 3 on.
+    Timed(StateTime),
 }
 
 impl StateStatus {
-    /// Returns the cycle of [`Self::After`].
+    /// Returns the cycle whose binding round has last changed the state.
     pub fn get_cycle(self) -> Option<u64> {
-        if let Self::After(cycle) = self { Some(cycle) } else { None }
+        Some(self.get_time()?.cycle)
+    }
+
+    /// Returns the time of a state that a binding round has changed.
+    pub fn get_time(self) -> Option<StateTime> {
+        match self {
+            Self::After(cycle) => Some(StateTime::new(cycle, 0.0)),
+            Self::Timed(time) => Some(time),
+            Self::Initial | Self::Pending | Self::Lost => None,
+        }
+    }
+
+    /// Returns the status once the operator has declared that `present_cycle` is the present one.
+    pub(crate) fn confirm_clocks(self, present_cycle: u64) -> Self {
+        if let Self::Timed(time) = self { Self::Timed(time.confirm_clocks(present_cycle)) } else { self }
     }
 }
 
@@ -44,6 +61,11 @@ impl StateHeader {
     /// Returns whether the state lacks a binding round, so that the round binds no cycle.
     pub fn is_pending(&self) -> bool {
         self.statuses.contains(&StateStatus::Pending)
+    }
+
+    /// Returns whether the clocks contradict the time of some stage's state.
+    pub fn has_backward_step(&self) -> bool {
+        self.statuses.iter().filter_map(|status| status.get_time()).any(|time| time.backward_step.is_some())
     }
 }
 

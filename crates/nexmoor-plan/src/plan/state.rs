@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::feedback::compute_layout_hash;
-use nexmoor_core::manifest::{Loss, Manifest, StageSpec, StateHistory};
+use nexmoor_core::manifest::{Loss, Manifest, Setting, StageSpec, StateHistory};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError, Settings};
 
 use crate::PlanError;
@@ -50,6 +50,12 @@ pub(super) fn list_histories(
             ));
         }
         check_sources(mesh, stages, index)?;
+        if let Some(Setting::List(names)) = spec.settings.get(StageSpec::PREVIOUS_KEY)
+            && names.len() > workflow.list_previous_indexes(spec).len()
+        {
+            let message = "it names a stage of balances, and caps.csv has no allotment that adds that stage";
+            return Err(SettingError::new(spec, StageSpec::PREVIOUS_KEY, message));
+        }
         let state_version =
             Settings::new(mesh, spec).get_integer_in(StageSpec::STATE_VERSION_KEY, 0..=u32::MAX)?;
         if algorithm.get_state().is_none() && workflow.list_previous_readers(index).next().is_none() {

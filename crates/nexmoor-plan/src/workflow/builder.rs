@@ -243,7 +243,11 @@ fn resolve_previous(names: &Names, stage: &StageBuilder) -> Result<StageSpec, Wo
         return Err(WorkflowError::new("stage", &spec.name, key, "previous must be a list of stage names"));
     }
     let previous = BTreeSet::from_iter(&stage.previous);
-    previous.iter().try_for_each(|name| names.resolve_name(name, &spec.name, key).map(drop))?;
+    // The allotments of caps.csv add their stage later. The plan refuses a name that is still unknown then.
+    previous
+        .iter()
+        .filter(|name| !name.ends_with(super::BALANCE_STAGE))
+        .try_for_each(|name| names.resolve_name(name, &spec.name, key).map(drop))?;
     if !previous.is_empty() {
         spec.settings
             .insert(key.into(), Setting::List(previous.into_iter().cloned().map(Setting::Text).collect()));

@@ -156,6 +156,14 @@ fn allotments_become_parameters_and_a_stage_that_keeps_the_balances() {
 }
 
 #[test]
+fn curtailment_may_read_the_balances_that_caps_add() {
+    let workflow = format!("{STAGE}curtail = {{ by = 'previous.balance', full_at = 100, zero_at = 0 }}");
+    let caps = "group_by,group,cap_m3,allotment_m3,resets\ncanal,1,5,900,daily";
+    let workflow = read_district(&workflow, caps).unwrap().workflow;
+    assert_eq!(Vec::from_iter(workflow.list_previous_readers(1)), [0]);
+}
+
+#[test]
 fn a_bad_allotment_is_named() {
     for (table, expected) in [
         ("allotment_m3\ncanal,1,5,100", "needs a column resets"),

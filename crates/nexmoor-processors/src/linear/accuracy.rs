@@ -5,7 +5,7 @@ use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::{MAGNITUDE_FLOOR, ROUNDING_LIMIT, compute_target_error};
 
 use super::encoding::get_max_magnitude;
-use super::storage::{STEP_ERROR_SHARE, STORAGE_KEY};
+use super::storage::{STORAGE_KEY, get_step_error_share};
 
 /// A value that rounding leaves without a relative bound has its error measured against this fraction of the solution's
 /// largest element.
@@ -25,7 +25,11 @@ impl IterationTarget {
         if mesh.get_policy().has_legacy_numerics() {
             return Self { error: mesh.get_policy().tolerance, floor: RELATIVE_FLOOR };
         }
-        let step_share = if spec.settings.contains_key(STORAGE_KEY) { STEP_ERROR_SHARE } else { 1.0 };
+        let step_share = if spec.settings.contains_key(STORAGE_KEY) {
+            get_step_error_share(mesh.get_policy())
+        } else {
+            1.0
+        };
         let error = compute_target_error(mesh, spec).min(step_share * mesh.get_policy().tolerance);
         Self { error, floor: RELATIVE_FLOOR.min(ROUNDING_LIMIT / error) }
     }

@@ -14,13 +14,22 @@ use nexmoor_core::stage::{
 use super::Method;
 use super::real::Real;
 use super::solver::{LinearSolve, decode_result};
-use super::system::System;
 use super::valid_range::{ValidRanges, append_violation, remove_violation};
 
-pub(super) struct CheckedSolve<T> {
-    pub solver: LinearSolve<T>,
-    pub system: Arc<System>,
-    pub ranges: ValidRanges,
+struct CheckedSolve<T> {
+    solver: Arc<LinearSolve<T>>,
+    ranges: ValidRanges,
+}
+
+/// Returns `solver` with a check of `ranges`, if there are any.
+pub(super) fn add_range_check<T: Real>(
+    solver: Arc<LinearSolve<T>>,
+    ranges: Option<ValidRanges>,
+) -> Arc<dyn Algorithm> {
+    match ranges {
+        Some(ranges) => Arc::new(CheckedSolve { solver, ranges }),
+        None => solver,
+    }
 }
 
 /// A direct phase's own query has no reals.
@@ -34,7 +43,7 @@ fn is_direct_phase(query: &Query) -> bool {
 
 impl<T: Real> Algorithm for CheckedSolve<T> {
     fn get_wrapped(&self) -> Option<&dyn Algorithm> {
-        Some(&self.solver)
+        Some(&*self.solver)
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
@@ -56,7 +65,7 @@ impl<T: Real> Algorithm for CheckedSolve<T> {
         let (mut reduction, values) = if is_check_phase(query) {
             let details = Vec::from_iter(commits.iter().flatten().copied());
             let values = self.solver.solve_cell(context.mesh, Method::Direct, cell, &details)?;
-            let detail = self.solver.encode_cell(context.mesh, decode_result(&query.data)?.1, cell, &values);
+            let detail = self.solver.encode_cell(context, decode_result(&query.data)?.1, cell, &values);
             (Reduction { upward: Payload::default(), detail: Some(detail) }, values)
         } else {
             let reduction = self.solver.reduce_cell(context, query, cell, members, commits)?;
@@ -70,7 +79,8 @@ impl<T: Real> Algorithm for CheckedSolve<T> {
                 self.solver.solve_cell(context.mesh, method, cell, &Vec::from_iter(&reduction.detail));
             (reduction, values.unwrap_or_default())
         };
-        let violation = self.ranges.find_violation(self.system.get_zone_rows(context.mesh, cell).zip(values));
+        let violation =
+            self.ranges.find_violation(self.solver.system.get_zone_rows(context.mesh, cell).zip(values));
         append_violation(&mut reduction.upward, violation);
         Ok(reduction)
     }

@@ -19,8 +19,10 @@ mod singularity;
 mod solver;
 mod sparse;
 mod speculation;
+mod step_schedule;
 mod storage;
 mod system;
+mod time_stepping;
 mod transient;
 mod valid_range;
 mod varying;
@@ -36,12 +38,13 @@ use nexmoor_core::crypto::{decode_value, encode_value};
 use nexmoor_core::manifest::{Setting, StageSpec};
 use nexmoor_core::stage::{Algorithm, Factory, Preparation, Registry, SettingError, Settings};
 
-use self::checked_solver::CheckedSolve;
+use self::checked_solver::add_range_check;
 use self::encoding::MAX_VALUE_BYTES;
 use self::plan::{MAX_OVERLAP, Plan, build_plan};
 use self::real::{DoubleDouble, Real};
 use self::solver::LinearSolve;
 use self::system::{System, get_level_count};
+use self::time_stepping::SteppedSolve;
 use self::transient::TransientSolve;
 use self::valid_range::ValidRanges;
 use self::varying::check_varying_part;
@@ -79,6 +82,7 @@ enum Unit {
 }
 
 /// The settings that do not define the system.
+#[derive(Clone)]
 struct Options {
     method: Method,
     /// Without one, the planner selects it.
@@ -148,15 +152,16 @@ fn build_solver<T: Real>(
     options: Options,
     plan: Plan,
 ) -> Result<Arc<dyn Algorithm>, SettingError> {
-    let (ranges, gains) = (options.valid_ranges.clone(), plan.gains.clone());
-    let solver = LinearSolve::<T>::new(mesh, spec, system.clone(), options, plan)?;
-    let solver: Arc<dyn Algorithm> = match ranges {
-        Some(ranges) => Arc::new(CheckedSolve { solver, system: system.clone(), ranges }),
-        None => Arc::new(solver),
-    };
+    let solver = Arc::new(LinearSolve::<T>::new(mesh, spec, system.clone(), options.clone(), plan.clone())?);
     Ok(match system.storage.as_ref().map(|storage| storage.stage_index) {
-        Some(stage_index) => Arc::new(TransientSolve::<T>::new(solver, system, stage_index, gains)),
-        None => solver,
+        Some(stage_index) if mesh.get_policy().has_timed_state() => {
+            Arc::new(SteppedSolve::new(mesh, solver, stage_index, options, plan))
+        }
+        Some(stage_index) => {
+            let solver = add_range_check(solver, options.valid_ranges);
+            Arc::new(TransientSolve::<T>::new(solver, system, stage_index, plan.gains))
+        }
+        None => add_range_check(solver, options.valid_ranges),
     })
 }
 

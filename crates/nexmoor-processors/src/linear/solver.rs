@@ -67,6 +67,11 @@ pub(super) struct LinearSolve<T> {
     speculates: bool,
 }
 
+/// Returns the query of a direct phase in full precision.
+pub(super) fn build_direct_query() -> Query {
+    SweepKind::Direct { value_bytes: MAX_VALUE_BYTES }.into_query(None)
+}
+
 fn build_direct_step(value_bytes: u8) -> Step {
     Step::Sweep(SweepKind::Direct { value_bytes }.into_query(None))
 }
@@ -170,7 +175,14 @@ impl<T: Real> LinearSolve<T> {
     }
 
     /// Returns what the devices of `cell` get of the `values` of [`Self::solve_cell`].
-    pub fn encode_cell(&self, mesh: &Mesh, accuracy: Accuracy, cell: ZoneId, values: &[f64]) -> Payload {
+    pub fn encode_cell(
+        &self,
+        context: &Context<'_>,
+        accuracy: Accuracy,
+        cell: ZoneId,
+        values: &[f64],
+    ) -> Payload {
+        let (mesh, accuracy) = (context.mesh, accuracy.add_error(self.system.bound_stored_error(context)));
         let elements = self.system.has_storage().then(|| list_elements(&self.system, mesh, cell, values));
         let answers = self
             .system
@@ -303,7 +315,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         details: &[&Payload],
     ) -> Result<Payload, StageError> {
         let (mesh, (method, accuracy)) = (context.mesh, decode_result(result)?);
-        Ok(self.encode_cell(mesh, accuracy, cell, &self.solve_cell(mesh, method, cell, details)?))
+        Ok(self.encode_cell(context, accuracy, cell, &self.solve_cell(mesh, method, cell, details)?))
     }
 
     fn evaluate(
@@ -319,7 +331,10 @@ impl<T: Real> Algorithm for LinearSolve<T> {
             || self.system.get_zone_rows(mesh, cell).filter(|row| self.system.is_answer_row(*row));
         let (cell_values, error) = decode_answers(cell_result, list_answer_rows().count())
             .ok_or("the cell's result does not match its rows")?;
-        let accuracy = accuracy.add_error(error).include_values(&cell_values);
+        let accuracy = accuracy
+            .add_error(error)
+            .add_error(self.system.bound_stored_error(context))
+            .include_values(&cell_values);
         let is_direct = method == Method::Direct;
         let (method, absolute_error) = (METHODS[method as usize].0, accuracy.absolute_error);
         let own_rows = self.system.get_device_rows(member.node);

@@ -1,7 +1,7 @@
 //! The storage term, which makes a solve one backward Euler step: `storage * (x - previous x) + matrix * x = right-hand side`.
 //!
 //! A device's state is the value of each of its rows, and then each row's **deferred** term: the varying part of a binding
-//! round whose iteration has not finished, which the next step applies. A cell's result carries the values beside its
+//! round without a result, which the next step applies. A cell's result carries the values beside its
 //! devices' answers.
 
 use alloc::collections::BTreeMap;
@@ -11,28 +11,46 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use nexmoor_core::crypto::{Digest, decode_value, encode_value};
-use nexmoor_core::manifest::{SparseMatrix, StageSpec};
+use nexmoor_core::manifest::{Policy, SparseMatrix, StageSpec};
 use nexmoor_core::stage::{
-    Bounded, Context, FinishedDevice, Member, Payload, SettingError, Settings, StageError, StateElement,
-    Stateful,
+    Bounded, Context, FinishedDevice, Member, Payload, ROUNDING_LIMIT, SettingError, Settings, StageError,
+    StateElement, Stateful,
 };
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
+use super::solver::decode_result;
+use super::step_schedule::get_step_length;
 use super::system::System;
 
 pub(super) const STORAGE_KEY: &str = "storage";
 /// The share of the tolerance that one step's rounding or iteration may take, since the errors of the steps add up.
-pub(super) const STEP_ERROR_SHARE: f64 = 1e-3;
-/// A stored value drops this many bits, which changes it by under 2e-12 of itself and shortens the table.
+const STEP_ERROR_SHARE: f64 = 1e-6;
+/// The same under `numerics_version` 2.
+const LEGACY_STEP_ERROR_SHARE: f64 = 1e-3;
+/// The bits that a stored value drops under `numerics_version` 2.
 const DROPPED_BIT_COUNT: u32 = 14;
 
 pub(super) struct Storage {
     /// The stage's index in the workflow.
     pub stage_index: usize,
-    /// For each original row: its storage, divided by the cycles in the step.
+    /// For each original row: its storage, divided by `step_length`.
     coefficients: Vec<f64>,
-    cycle_count: u64,
+    /// The lengths of the step and of a regular cycle, in the time in which the flows are volumes.
+    step_length: f64,
+    cycle_length: f64,
     initial: Vec<f64>,
+    /// No mode of the system decays at a higher rate in a regular cycle.
+    pub max_rate: f64,
+    /// A step multiplies the largest error of the values by at most this, if the matrix is diagonally dominant.
+    contraction: f64,
+}
+
+/// Returns the share of the tolerance that one time step aims at.
+pub(super) fn get_step_error_share(policy: &Policy) -> f64 {
+    match policy.has_timed_state() {
+        true => STEP_ERROR_SHARE.max(ROUNDING_LIMIT / policy.tolerance).min(LEGACY_STEP_ERROR_SHARE),
+        false => LEGACY_STEP_ERROR_SHARE,
+    }
 }
 
 /// Returns one number for each of `row_count` rows.
@@ -53,11 +71,13 @@ fn read_rows(
 }
 
 impl Storage {
-    /// Reads the settings `storage` and `initial`, and adds the term of a step of `cycle_count` cycles to `matrix`.
+    /// Reads the settings `storage` and `initial`, and adds the term of a step of `cycle_count` regular cycles to `matrix`.
+    /// The system's flows are volumes in `period_s`, or else in such a cycle.
     pub fn read(
         settings: &mut Settings<'_>,
         matrix: &mut Arc<SparseMatrix>,
-        cycle_count: u64,
+        cycle_count: f64,
+        period_s: Option<f64>,
     ) -> Result<Option<Self>, SettingError> {
         if settings.get_setting(STORAGE_KEY).is_none() {
             return Ok(None);
@@ -72,9 +92,21 @@ impl Storage {
         let stage_index =
             (settings.get_mesh().get_manifest().workflow.find_stage_index(&settings.get_spec().name))
                 .ok_or_else(|| settings.build_error(STORAGE_KEY, "the stage is not in the workflow"))?;
-        let mut entries = BTreeMap::new();
+        let policy = settings.get_mesh().get_policy();
+        let period_s = period_s.filter(|_| policy.has_timed_state());
+        let cycle_length = period_s.map_or(1.0, |period_s| policy.period.as_secs_f64() / period_s);
+        let step_length = cycle_count * cycle_length;
+        let (mut entries, mut max_rate, mut contraction) = (BTreeMap::new(), 0.0_f64, 0.0_f64);
         for (row, coefficient) in (0..).zip(&mut coefficients) {
-            *coefficient /= cycle_count as f64;
+            let sum_row = |get_term: &dyn Fn(u32, f64) -> f64| {
+                matrix.get_row_entries(row).map(|(column, value)| get_term(column, value)).sum::<f64>()
+            };
+            if *coefficient > 0.0 {
+                max_rate = max_rate.max(sum_row(&|_, value| value.abs()) * cycle_length / *coefficient);
+                let surplus = sum_row(&|column, value| if column == row { value } else { -value.abs() });
+                contraction = contraction.max(1.0 / (1.0 + surplus.max(0.0) * step_length / *coefficient));
+            }
+            *coefficient /= step_length;
             entries.extend(matrix.get_row_entries(row).map(|(column, value)| ((row, column), value)));
             let diagonal = entries.entry((row, row)).or_default();
             if *diagonal < 0.0 && *coefficient > 0.0 {
@@ -88,7 +120,28 @@ impl Storage {
         }
         let entries = entries.into_iter().map(|((row, column), value)| (row, column, value));
         *matrix = Arc::new(SparseMatrix::from_entries(row_count, entries.collect()));
-        Ok(Some(Self { stage_index, coefficients, cycle_count, initial }))
+        Ok(Some(Self {
+            stage_index,
+            coefficients,
+            step_length,
+            cycle_length,
+            initial,
+            max_rate,
+            contraction,
+        }))
+    }
+
+    /// Returns the length of the round's cycle, in the time in which the flows are volumes.
+    pub fn get_cycle_length(&self, context: &Context<'_>) -> f64 {
+        let policy = context.mesh.get_policy();
+        let cycle = context.cycle.filter(|_| policy.has_timed_state());
+        self.cycle_length * cycle.map_or(1.0, |cycle| get_step_length(policy, cycle))
+    }
+
+    /// Returns whether the round takes other steps than one of a regular cycle.
+    pub fn needs_other_steps(&self, context: &Context<'_>) -> bool {
+        context.count_skipped_cycles(self.stage_index) > 0
+            || self.get_cycle_length(context) != self.cycle_length
     }
 
     /// Returns the stored values of `member`, and the deferred term of each of its rows.
@@ -104,16 +157,19 @@ impl Storage {
     }
 
     /// Returns the constant of each row of `member`, plus its storage term and its deferred term. The bound also covers
-    /// the rounding of the diagonal.
+    /// the rounding of the diagonal, and the error that [`System::replace_values`] has appended to the elements.
     pub fn compute_terms(&self, system: &System, member: &Member<'_>) -> Vec<Bounded> {
         let (values, deferred) = self.split_elements(system, member);
+        let error_index = values.len() + system.get_device_rows(member.node).len();
+        let error = member.stored.get_elements(self.stage_index).get(error_index).copied().unwrap_or(0.0);
         let mut values = values.iter().copied();
         let compute_term = |(&row, deferred): (&u32, f64)| {
             let previous = system.is_solution_row(row).then(|| values.next()).flatten().unwrap_or(0.0);
-            let stored = self.coefficients.get(row as usize).map_or(0.0, |storage| storage * previous);
-            let value = system.get_constant(row) + stored + deferred / self.cycle_count as f64;
+            let [stored, stored_error] = [previous, error]
+                .map(|value| self.coefficients.get(row as usize).map_or(0.0, |storage| storage * value));
+            let value = system.get_constant(row) + stored + deferred / self.step_length;
             let magnitude = value.abs() + deferred.abs() + (system.get_entry(row, row) * previous).abs();
-            Bounded { value, absolute_error: 2.0 * f64::EPSILON * magnitude }
+            Bounded { value, absolute_error: 2.0 * f64::EPSILON * magnitude + stored_error }
         };
         system.get_device_rows(member.node).iter().zip(deferred).map(compute_term).collect()
     }
@@ -122,8 +178,11 @@ impl Storage {
 /// Returns the state of the devices of `cell`, given `values` at all its rows.
 pub(super) fn list_elements(system: &System, mesh: &Mesh, cell: ZoneId, values: &[f64]) -> Vec<f64> {
     let half_step = 1 << (DROPPED_BIT_COUNT - 1);
-    let round_value = |value: &f64| {
-        f64::from_bits(value.to_bits().wrapping_add(half_step) >> DROPPED_BIT_COUNT << DROPPED_BIT_COUNT)
+    let round_value = |value: &f64| match mesh.get_policy().has_timed_state() {
+        true => *value,
+        false => {
+            f64::from_bits(value.to_bits().wrapping_add(half_step) >> DROPPED_BIT_COUNT << DROPPED_BIT_COUNT)
+        }
     };
     let rows = system.get_zone_rows(mesh, cell).zip(values).filter(|(row, _)| system.is_solution_row(*row));
     rows.map(|(_, value)| round_value(value)).collect()
@@ -155,6 +214,61 @@ impl System {
             rows.zip(elements).filter(|(row, _)| self.get_row_device(*row) == node).map(|(_, value)| *value);
         values.chain(self.get_device_rows(node).iter().map(|_| 0.0)).collect()
     }
+
+    /// Returns `values`, which are those at the solution rows of `cell`, with 0 at each row without storage.
+    pub fn clear_steady_rows(&self, mesh: &Mesh, cell: ZoneId, mut values: Vec<f64>) -> Vec<f64> {
+        let coefficients = self.storage.as_ref().map_or(&[][..], |storage| &storage.coefficients);
+        let rows = self.get_zone_rows(mesh, cell).filter(|row| self.is_solution_row(*row));
+        let is_steady =
+            |row: u32| coefficients.get(row as usize).is_none_or(|coefficient| *coefficient == 0.0);
+        rows.zip(&mut values).filter(|(row, _)| is_steady(*row)).for_each(|(_, value)| *value = 0.0);
+        values
+    }
+
+    /// Returns the stored values at the solution rows of `cell`, whose devices are `members`, with 0 at each row without storage.
+    pub fn list_stored_values(&self, mesh: &Mesh, cell: ZoneId, members: &[Member<'_>]) -> Vec<f64> {
+        let find_values = |node: &NodeId| {
+            Some(
+                self.storage
+                    .as_ref()?
+                    .split_elements(self, members.iter().find(|member| member.node == *node)?)
+                    .0,
+            )
+        };
+        let values = mesh.get_zone_nodes(cell).iter().filter_map(find_values).flatten();
+        self.clear_steady_rows(mesh, cell, values.copied().collect())
+    }
+
+    /// Returns the elements of `member` with the `values` of its cell, followed by their `error`. The deferred terms stay if
+    /// `is_deferred`.
+    pub fn replace_values(
+        &self,
+        mesh: &Mesh,
+        member: &Member<'_>,
+        (values, error): (&[f64], f64),
+        is_deferred: bool,
+    ) -> Vec<f64> {
+        let mut elements = self.select_elements(mesh, member.node, values);
+        if let Some(storage) = self.storage.as_ref().filter(|_| is_deferred) {
+            let (stored, deferred) = storage.split_elements(self, member);
+            elements.iter_mut().skip(stored.len()).zip(deferred).for_each(|(element, term)| *element = term);
+        }
+        elements.push(error);
+        elements
+    }
+
+    /// Returns a bound on what the errors of all earlier steps add to the round's solution.
+    pub fn bound_stored_error(&self, context: &Context<'_>) -> f64 {
+        let bound_error = |storage: &Storage| {
+            let error = context.get_state_time(storage.stage_index)?.get_absolute_error();
+            Some(if storage.get_cycle_length(context) < storage.step_length {
+                error
+            } else {
+                storage.contraction * error
+            })
+        };
+        self.storage.as_ref().and_then(bound_error).unwrap_or(0.0)
+    }
 }
 
 impl Stateful for System {
@@ -180,12 +294,24 @@ impl Stateful for System {
         Ok(self.select_elements(context.mesh, device.member.node, &device.cell_result.reals))
     }
 
+    fn bound_error(&self, context: &Context<'_>, result: &Payload) -> f64 {
+        let step_error = decode_result(result).map_or(f64::MAX, |(_, accuracy)| accuracy.absolute_error);
+        step_error + self.bound_stored_error(context)
+    }
+
+    fn completes_deferred_rounds(&self) -> bool {
+        true
+    }
+
     fn defer_round(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Vec<f64>, StageError> {
-        let (values, deferred) =
-            self.storage.as_ref().ok_or("the system has no storage")?.split_elements(self, member);
-        let earlier = deferred.take(self.get_device_rows(member.node).len()).map(Bounded::from).collect();
-        let terms = self.add_varying_terms(context, member, earlier)?;
-        Ok(values.iter().copied().chain(terms.iter().map(|term| term.value)).collect())
+        let storage = self.storage.as_ref().ok_or("the system has no storage")?;
+        // A deferred term is a volume, and a term of the system a flow.
+        let ((values, deferred), length) =
+            (storage.split_elements(self, member), storage.get_cycle_length(context));
+        let earlier =
+            deferred.take(self.get_device_rows(member.node).len()).map(|term| Bounded::from(term / length));
+        let terms = self.add_varying_terms(context, member, earlier.collect())?;
+        Ok(values.iter().copied().chain(terms.iter().map(|term| term.value * length)).collect())
     }
 
     fn select_previous(&self, node: NodeId, elements: &[f64]) -> Vec<f64> {

@@ -92,11 +92,11 @@ fn is_m_matrix_row(matrix: &SparseMatrix, row: u32) -> bool {
 
 impl System {
     pub fn read(settings: &mut Settings<'_>) -> Result<Self, SettingError> {
-        Self::read_time_step(settings, 1)
+        Self::read_time_step(settings, 1.0)
     }
 
-    /// Reads the system whose storage term is that of a step of `cycle_count` cycles.
-    pub fn read_time_step(settings: &mut Settings<'_>, cycle_count: u64) -> Result<Self, SettingError> {
+    /// Reads the system whose storage term is that of a step of `cycle_count` regular cycles.
+    pub fn read_time_step(settings: &mut Settings<'_>, cycle_count: f64) -> Result<Self, SettingError> {
         let mesh = settings.get_mesh();
         let mut matrix = settings.require("matrix", Settings::get_matrix)?;
         let row_count =
@@ -107,7 +107,8 @@ impl System {
             let message = format!("found {} values; expected {row_count}, one per row", constant.len());
             return Err(settings.build_error("constant", message));
         }
-        let storage = Storage::read(settings, &mut matrix, cycle_count)?;
+        let period_s = settings.get_positive_number("period_s")?;
+        let storage = Storage::read(settings, &mut matrix, cycle_count, period_s)?;
         let wells = read_wells(settings, row_count)?;
         let row_roles = wells.map(|wells| attach_wells(&wells, &mut matrix, &mut row_devices));
         let couplings = (0..row_devices.len() as u32).flat_map(|row| {
@@ -122,7 +123,7 @@ impl System {
             storage,
             varying: read_varying(settings)?,
             varying_scale: settings.get_number("upstream_scale")?.unwrap_or(1.0),
-            period_s: settings.get_positive_number("period_s")?,
+            period_s,
             row_cells: row_devices.iter().map(|device| mesh.get_cell(*device)).collect(),
             device_rows: IndexLists::from_pairs(mesh.get_node_count(), ownerships),
             coupled_rows: IndexLists::from_pairs(row_devices.len(), couplings),
@@ -263,6 +264,9 @@ impl System {
 
     /// Returns the factor of the varying part. Until a new `period` starts, a cycle has another length than `period_s`.
     pub fn compute_varying_scale(&self, context: &Context<'_>) -> f64 {
+        if let Some(storage) = self.storage.as_ref().filter(|_| context.mesh.get_policy().has_timed_state()) {
+            return self.varying_scale / storage.get_cycle_length(context);
+        }
         let Some((period_s, cycle)) = self.period_s.zip(context.cycle) else { return self.varying_scale };
         let (_, cycle_length) = context.mesh.get_policy().get_cycle_lengths(cycle);
         self.varying_scale * (period_s / cycle_length.as_secs_f64())

@@ -1,6 +1,7 @@
-//! A solve with a storage term. It takes the time steps of skipped cycles, one direct phase each, before that of its round.
+//! A solve with a storage term under `numerics_version` 2, which ledgers recompute. `time_stepping` has replaced it.
 //!
-//! Each such phase reads the preceding one's details, from which a cell gets its values.
+//! It takes the time steps of skipped cycles, one direct phase each, before that of its round. Each such phase reads the
+//! preceding one's details, from which a cell gets its values.
 
 use alloc::boxed::Box;
 use alloc::string::ToString;
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::direct::{Direct, DirectGains};
 use super::encoding::MAX_VALUE_BYTES;
 use super::real::Real;
-use super::solver::SweepKind;
+use super::solver::build_direct_query;
 use super::storage::list_elements;
 use super::system::System;
 
@@ -32,7 +33,7 @@ const MAX_SKIPPED_COUNT: u64 = 1 << 30;
 /// The first byte of the query of a [`TimeStep`], which no method's query has.
 const QUERY_TAG: u8 = u8::MAX;
 /// The share of the tolerance that an answer's bound adds as a margin. The bound is proven for one step from the stored
-/// values; `docs/internals/state.md` says when the margin also covers the errors of earlier steps.
+/// values.
 const DRIFT_SHARE: f64 = 0.1;
 
 /// One phase after skipped cycles.
@@ -80,10 +81,6 @@ impl TimeStep {
     }
 }
 
-fn build_direct_query() -> Query {
-    SweepKind::Direct { value_bytes: MAX_VALUE_BYTES }.into_query(None)
-}
-
 pub(super) struct TransientSolve<T> {
     solver: Arc<dyn Algorithm>,
     system: Arc<System>,
@@ -110,7 +107,7 @@ impl<T: Real> TransientSolve<T> {
             || {
                 let mut settings =
                     Settings::new(mesh, &mesh.get_manifest().workflow.stages[self.stage_index]);
-                let system = System::read_time_step(&mut settings, 1 << exponent)
+                let system = System::read_time_step(&mut settings, (1_u64 << exponent) as f64)
                     .map_err(|error| StageError::from(error.to_string().as_str()))?;
                 Ok(Box::new(Direct::new(mesh, Arc::new(system), self.gains.clone())))
             },

@@ -12,6 +12,7 @@ use nexmoor_core::{NodeId, Reason};
 
 const KEY: &str = "valid_ranges";
 
+#[derive(Clone)]
 pub(super) struct WellRanges {
     wells: Arc<SparseMatrix>,
     /// The minimum and the maximum of each entry of `wells`.

@@ -8,4 +8,5 @@ mod planning;
 mod problem;
 mod singularity;
 mod small_values;
+mod time_steps;
 mod wells;

@@ -7,6 +7,7 @@ use super::summaries::{HeldSummary, Summaries};
 use crate::Instant;
 use crate::clock::{is_time_checked, poll_time_check};
 use crate::log::build_input_clock;
+use crate::pipeline::state_time::observe_time;
 use crate::runtime::Runtime;
 use crate::timer::Timer;
 use crate::wire::{OperatorValues, RoundTrigger};
@@ -28,7 +29,14 @@ fn poll_log_repair(runtime: &mut Runtime) -> bool {
             decided_s < Some(end_s) && !nodes.iter().all(|node| header.membership.suspended.contains(node))
         }) && environment.poll_deadline(Timer::AbsenceTimeout, runtime.absence_clock.compute_instant(end_s))
     });
+    // A cycle that repeats has no scheduled round, which would tell the states of the step.
+    let is_state_outdated = previous.get_header().is_some_and(|header| {
+        previous.used_cycles.contains(environment.get_cycle_position().cycle)
+            && observe_time(environment, (header.state.clone(), None), environment.get_mesh_time(), None)
+                != header.state
+    });
     has_gone_back
+        || is_state_outdated
         || has_expired
         || (previous.snapshot.is_none() && environment.mesh.get_manifest().has_earlier_log())
 }

@@ -61,6 +61,23 @@ pub(super) struct DirectGains {
     pub levels: Vec<[f64; 2]>,
 }
 
+impl DirectGains {
+    /// Returns the gains of a matrix whose inverse and backward error are at most `factor` times as large.
+    pub fn scale_by(&self, factor: f64) -> Self {
+        Self {
+            input: factor * self.input,
+            scaled_input: factor * self.scaled_input,
+            rounding: factor * self.rounding,
+            levels: self.levels.iter().map(|gains| gains.map(|gain| factor * gain)).collect(),
+        }
+    }
+
+    /// Bounds the rounding of a full-precision solve and of its right-hand side, per unit of the largest value.
+    pub fn bound_relative_rounding(&self) -> f64 {
+        BOUND_MARGIN * (self.rounding + 4.0 * f64::EPSILON * self.scaled_input)
+    }
+}
+
 /// What a zone passes up besides its condensed right-hand side.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Summary {

@@ -23,7 +23,7 @@ use super::direct::factors::{Front, list_pivot_columns};
 use super::encoding::Magnitude;
 use super::real::Real;
 use super::solver::{LinearSolve, decode_result};
-use super::storage::STEP_ERROR_SHARE;
+use super::storage::get_step_error_share;
 use super::system::{find_region, get_zones};
 
 /// The share of the predicted smallest answer's tolerance that the rounding of the coefficients may take.
@@ -54,8 +54,8 @@ fn unwrap_value<T: DeserializeOwned>(payload: &Payload) -> Option<T> {
 
 impl<T: Real> LinearSolve<T> {
     /// Returns the factor by which rounding for the radio is finer than the answers need.
-    fn get_rounding_share(&self) -> f64 {
-        if self.system.has_storage() { STEP_ERROR_SHARE } else { 1.0 }
+    fn get_rounding_share(&self, mesh: &Mesh) -> f64 {
+        if self.system.has_storage() { get_step_error_share(mesh.get_policy()) } else { 1.0 }
     }
 
     /// Returns the fronts of `region` and the zones in it, or without one those above the regions, parents first.
@@ -94,13 +94,9 @@ impl<T: Real> Speculation for LinearSolve<T> {
         context: &Context<'_>,
         terms: &SpeculatedTerms<'_>,
     ) -> (Conclusion, Option<Resolution>) {
-        // The time steps of skipped cycles take phases.
-        let has_skipped = self
-            .system
-            .storage
-            .as_ref()
-            .is_some_and(|storage| context.count_skipped_cycles(storage.stage_index) > 0);
-        let upstream = terms.upstream.filter(|_| !has_skipped);
+        let needs_phases =
+            self.system.storage.as_ref().is_some_and(|storage| storage.needs_other_steps(context));
+        let upstream = terms.upstream.filter(|_| !needs_phases);
         let solved = upstream.and_then(|upstream| self.solve_separators(context, &terms.regions, upstream));
         let (verdict, state) = solved.unwrap_or_else(|| {
             let next_precision =
@@ -132,7 +128,7 @@ impl<T: Real> Speculation for LinearSolve<T> {
             let values = Vec::from_iter(
                 self.system.get_zone_rows(mesh, cell).map(|row| solution[row as usize].to_f64()),
             );
-            self.encode_cell(mesh, accuracy, cell, &values)
+            self.encode_cell(context, accuracy, cell, &values)
         };
         Ok(mesh.get_zone_cells(region).map(encode_cell).collect())
     }

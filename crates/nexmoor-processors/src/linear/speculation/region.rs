@@ -91,7 +91,8 @@ impl<T: Real> LinearSolve<T> {
         let smallest = if is_predictable { (level.abs() - deviation) / OTHER_REGION_RATIO } else { 0.0 };
         let gain = self.direct.gains.levels[get_depth(mesh, region)][1];
         let own_precision =
-            (COEFFICIENT_SHARE * self.get_rounding_share() * mesh.get_policy().tolerance * smallest / gain)
+            (COEFFICIENT_SHARE * self.get_rounding_share(mesh) * mesh.get_policy().tolerance * smallest
+                / gain)
                 .max(FULL_PRECISION * get_max_magnitude(columns[0].iter().copied()));
         let bounds = Bounds { input_error, input_change, largest_value, deviation, boundary_error: 0.0 };
         CondensedRegion { columns, level, bounds }

@@ -24,6 +24,8 @@ use crate::linear::system::{get_depth, get_level_count};
 /// rounding. The rest is for the answers' encoding.
 const SOLVE_SHARE: f64 = 0.5;
 const SEPARATOR_SHARE: f64 = 0.25;
+/// A time step may have this multiple of the error that its rounding aims at.
+const MAX_STEP_ERROR_RATIO: f64 = 4.0;
 /// In one row, about this many columns are rounded by half a step.
 const ROUNDED_COLUMN_COUNT: f64 = 3.0;
 /// The share of the floor's tolerance for all errors, if an answer may be within rounding of 0.
@@ -164,13 +166,20 @@ impl<T: Real> LinearSolve<T> {
         let (tolerance, rounding_limit) = (mesh.get_policy().tolerance, ROUNDING_LIMIT * largest);
         // By the next round, the answers may move by as much as they differ.
         let next_error =
-            (COEFFICIENT_SHARE * self.get_rounding_share() * tolerance * (2.0 * smallest - largest))
+            (COEFFICIENT_SHARE * self.get_rounding_share(mesh) * tolerance * (2.0 * smallest - largest))
                 .max(rounding_limit / 2.0);
         let next_precision = next_error / propagate_error(&|_| ROUNDED_COLUMN_COUNT);
         let mut state = State { next_precision: Some(Magnitude::round_down(next_precision)), solution: None };
         let budget = tolerance * (smallest - solve_error);
+        // The errors of time steps add up, and a phase has a smaller one.
+        let is_accumulated = system.has_storage() && mesh.get_policy().has_timed_state();
+        if is_accumulated
+            && solve_error > MAX_STEP_ERROR_RATIO * self.get_rounding_share(mesh) * tolerance * largest
+        {
+            return Some((Verdict::Miss, state));
+        }
         let max_error = if solve_error <= SOLVE_SHARE * budget {
-            SEPARATOR_SHARE * self.get_rounding_share() * budget
+            SEPARATOR_SHARE * self.get_rounding_share(mesh) * budget
         } else if boundary_error <= rounding_limit
             && solve_error <= FLOOR_SHARE * tolerance * RELATIVE_FLOOR * largest
         {

@@ -9,6 +9,7 @@ use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 
 use nexmoor_core::crypto::Digest;
 use nexmoor_core::manifest::{Recurrence, Setting, StageSpec};
@@ -83,8 +84,12 @@ pub(super) fn decode_balances(payload: &Payload) -> Result<Vec<f64>, StageError>
     Ok(Vec::<u64>::from_payload(payload)?.into_iter().map(|count| count as f64 / STEPS_PER_UNIT).collect())
 }
 
-/// Groups, ascending, each with its usage.
+/// Groups, each with its usage. The number of groups plus a group stands for that group's entry of [`Codes`].
 type Usages = Vec<(usize, f64)>;
+
+/// The groups whose stored usage has had another offset of its resets, each with [`Recurrence::to_code`] of those. The
+/// stage's result has these pairs after the balances.
+type Codes = BTreeMap<usize, f64>;
 
 struct Balances {
     stage_index: usize,
@@ -92,6 +97,8 @@ struct Balances {
     allotments: Vec<Allotment>,
     /// The groups of each device, the smallest first.
     device_groups: Vec<Vec<usize>>,
+    /// Whether a stage reads the previous balances. They then follow each device's usages in its elements.
+    stores_balances: bool,
 }
 
 pub(in crate::reducers) fn build_allotment(
@@ -116,27 +123,58 @@ pub(in crate::reducers) fn build_allotment(
     }
     device_groups.iter_mut().for_each(|groups| groups.sort_by_key(|group| allotments[*group].devices.len()));
     let stage_index = workflow.find_stage_index(&spec.name).unwrap_or_default();
-    Ok(Arc::new(Balances { stage_index, allocation_index, allotments, device_groups }))
+    let stores_balances =
+        workflow.policy.has_timed_state() && workflow.list_previous_readers(stage_index).next().is_some();
+    Ok(Arc::new(Balances { stage_index, allocation_index, allotments, device_groups, stores_balances }))
+}
+
+/// Returns the number of the period of `resets` in which `cycle` starts.
+fn locate_period(mesh: &Mesh, resets: Recurrence, cycle: u64) -> i64 {
+    resets.locate_period(mesh.get_policy().get_cycle_start(cycle).as_secs())
 }
 
 impl Balances {
-    /// Returns `usage`, or 0 if `group` has had a reset since the stored cycle. A clock that goes back resets nothing.
-    fn apply_reset(&self, context: &Context<'_>, group: usize, usage: f64) -> f64 {
-        let locate_period = |cycle: Option<u64>| {
-            Some(
-                self.allotments[group]
-                    .resets
-                    .locate_period(context.mesh.get_policy().get_cycle_start(cycle?).as_secs()),
-            )
-        };
-        let periods =
-            locate_period(context.cycle).zip(locate_period(context.get_state_cycle(self.stage_index)));
-        if periods.is_some_and(|(current, stored)| current > stored) { 0.0 } else { usage }
+    /// Returns how the period of `group` in this round compares with that of its stored usage, which has had the recurrence
+    /// with `former_code`, if that is another. An initial usage dates from its plan.
+    fn compare_periods(&self, context: &Context<'_>, group: usize, former_code: Option<f64>) -> Ordering {
+        let (policy, resets) = (context.mesh.get_policy(), self.allotments[group].resets);
+        let former = former_code.and_then(|code| resets.align_former(code)).unwrap_or(resets);
+        let initial_cycle =
+            context.find_initial_time(self.stage_index).map(|time| policy.locate_cycle(time).0);
+        let cycles = context.cycle.zip(context.get_state_cycle(self.stage_index).or(initial_cycle));
+        cycles.map_or(Ordering::Equal, |(cycle, stored_cycle)| {
+            locate_period(context.mesh, resets, cycle).cmp(&locate_period(context.mesh, former, stored_cycle))
+        })
+    }
+
+    /// Returns `usage`, or 0 if `group` has had a reset since the stored cycle. `former_codes` has the edited recurrences.
+    fn apply_reset(&self, context: &Context<'_>, (group, usage): (usize, f64), former_codes: &Codes) -> f64 {
+        if self.compare_periods(context, group, former_codes.get(&group).copied()).is_gt() {
+            0.0
+        } else {
+            usage
+        }
+    }
+
+    /// Returns the groups whose recurrence `node` stores, which is their first device. Those are its last elements.
+    fn list_recurrence_groups(&self, mesh: &Mesh, node: NodeId) -> impl DoubleEndedIterator<Item = usize> {
+        let is_stored = mesh.get_policy().has_timed_state();
+        let groups = self.device_groups[node.to_index()].iter().copied();
+        groups.filter(move |group| is_stored && self.allotments[*group].devices[0] == node.to_index())
     }
 
     fn list_usages(&self, member: &Member<'_>) -> impl Iterator<Item = (usize, f64)> {
         let usages = member.stored.get_elements(self.stage_index).iter().copied();
         self.device_groups[member.node.to_index()].iter().copied().zip(usages)
+    }
+
+    /// Returns the balances of the groups of `node` in `result`.
+    fn select_balances(&self, result: &Payload, node: NodeId) -> Result<Vec<f64>, StageError> {
+        let balances = decode_balances(result)?;
+        Ok(self.device_groups[node.to_index()]
+            .iter()
+            .filter_map(|group| balances.get(*group).copied())
+            .collect())
     }
 }
 
@@ -145,8 +183,13 @@ impl Survey for Balances {
         true
     }
 
-    fn map(&self, _: &Context<'_>, member: &Member<'_>) -> Result<Payload, StageError> {
-        Ok(Usages::from_iter(self.list_usages(member)).to_payload())
+    fn map(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Payload, StageError> {
+        let elements = member.stored.get_elements(self.stage_index).iter().copied();
+        let codes = self.list_recurrence_groups(context.mesh, member.node).rev().zip(elements.rev());
+        let former_codes =
+            codes.filter(|(group, code)| self.allotments[*group].resets.align_former(*code).is_some());
+        let former_codes = former_codes.map(|(group, code)| (self.allotments.len() + group, code));
+        Ok(Usages::from_iter(self.list_usages(member).chain(former_codes)).to_payload())
     }
 
     fn merge(&self, _: &Context<'_>, terms: &[&Payload]) -> Result<Payload, StageError> {
@@ -172,16 +215,20 @@ impl Survey for Balances {
             _ => Ok(()),
         }?;
         let usages = BTreeMap::from_iter(Usages::from_payload(&total)?);
-        let compute_balance = |(group, allotment): (usize, &Allotment)| {
-            let usage = self.apply_reset(context, group, *usages.get(&group).ok_or("a group has no usage")?);
-            Ok(
-                ((context.get_parameter(allotment.parameter_index)? - usage) * STEPS_PER_UNIT
-                    + ROUNDING_STEPS) as u64,
-            )
-        };
+        let count = self.allotments.len();
+        let former_codes =
+            Codes::from_iter(usages.range(count..).map(|(index, code)| (index - count, *code)));
+        let compute_balance =
+            |(group, allotment): (usize, &Allotment)| {
+                let usage = *usages.get(&group).ok_or("a group has no usage")?;
+                let usage = self.apply_reset(context, (group, usage), &former_codes);
+                Ok(((context.get_parameter(allotment.parameter_index)? - usage) * STEPS_PER_UNIT
+                    + ROUNDING_STEPS) as u64)
+            };
         let balances: Result<Vec<u64>, StageError> =
             self.allotments.iter().enumerate().map(compute_balance).collect();
-        Ok(balances?.to_payload())
+        let pairs = former_codes.iter().flat_map(|(group, code)| [*group as u64, *code as u64]);
+        Ok(Vec::from_iter(balances?.into_iter().chain(pairs)).to_payload())
     }
 }
 
@@ -198,7 +245,38 @@ impl Stateful for Balances {
                 initial: if devices[0] == node.to_index() { *initial_usage } else { 0.0 },
             }
         };
-        self.device_groups[node.to_index()].iter().map(create_element).collect()
+        // Only one device holds the key of a balance or of a recurrence, so its sum is that value.
+        let create_balance = |group: &usize| {
+            let (manifest, allotment) = (mesh.get_manifest(), &self.allotments[*group]);
+            let parameter = &manifest.workflow.parameters[allotment.parameter_index];
+            let names = (&parameter.name, manifest.devices[node.to_index()].name.as_str());
+            let initial = (parameter.default.unwrap_or(0.0) - allotment.initial_usage).max(0.0);
+            StateElement { key: Digest::compute("previous balance", &names).to_short(), initial }
+        };
+        let groups = self.device_groups[node.to_index()].iter();
+        let balances = groups.clone().filter(|_| self.stores_balances).map(create_balance);
+        let recurrences = self.list_recurrence_groups(mesh, node).map(|group| {
+            let Allotment { parameter_index, resets, .. } = &self.allotments[group];
+            let name = &mesh.get_manifest().workflow.parameters[*parameter_index].name;
+            StateElement { key: Digest::compute("resets", name).to_short(), initial: resets.to_code() }
+        });
+        groups.map(create_element).chain(balances).chain(recurrences).collect()
+    }
+
+    fn distinguishes_cycles(&self, mesh: &Mesh, [first, second]: [u64; 2]) -> bool {
+        (self.allotments.iter()).any(|Allotment { resets, .. }| {
+            locate_period(mesh, *resets, first) != locate_period(mesh, *resets, second)
+        })
+    }
+
+    fn select_previous(&self, node: NodeId, elements: &[f64]) -> Vec<f64> {
+        let group_count = self.device_groups[node.to_index()].len();
+        elements
+            .iter()
+            .skip(if self.stores_balances { group_count } else { 0 })
+            .take(group_count)
+            .copied()
+            .collect()
     }
 
     fn is_additive(&self) -> bool {
@@ -220,10 +298,20 @@ impl Stateful for Balances {
             // No valve has got a share.
             Err(_) => 0.0,
         };
-        Ok(self
+        let integers = Vec::<u64>::from_payload(device.result)?;
+        let pairs = integers.get(self.allotments.len()..).unwrap_or_default().as_chunks().0.iter();
+        let former_codes = Codes::from_iter(pairs.map(|[group, code]| (*group as usize, *code as f64)));
+        let usages = self
             .list_usages(device.member)
-            .map(|(group, usage)| self.apply_reset(context, group, usage) + share)
-            .collect())
+            .map(|usage| self.apply_reset(context, usage, &former_codes) + share);
+        // A reset that has happened at its former time stays recorded until its present time has come.
+        let codes = self.list_recurrence_groups(context.mesh, device.member.node).map(|group| {
+            let code = former_codes.get(&group).copied();
+            let code = code.filter(|_| self.compare_periods(context, group, code).is_lt());
+            code.unwrap_or_else(|| self.allotments[group].resets.to_code())
+        });
+        let balances = self.stores_balances.then(|| self.select_balances(device.result, device.member.node));
+        Ok(usages.chain(balances.transpose()?.into_iter().flatten()).chain(codes).collect())
     }
 }
 
@@ -272,9 +360,8 @@ impl Algorithm for Balances {
         _: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
-        let balances = decode_balances(result)?;
-        let own = self.device_groups[member.node.to_index()].iter().filter_map(|group| balances.get(*group));
-        Ok(Estimate::from_elements(&Vec::from_iter(own.copied().map(Bounded::from)), "certified"))
+        let balances = self.select_balances(result, member.node)?.into_iter().map(Bounded::from);
+        Ok(Estimate::from_elements(&Vec::from_iter(balances), "certified"))
     }
 
     fn list_group_values(&self, _: &Context<'_>, result: &Payload) -> Vec<(String, Vec<f64>)> {

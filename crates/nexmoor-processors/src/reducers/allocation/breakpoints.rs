@@ -141,7 +141,11 @@ impl BreakpointSearch {
     /// Returns the sketch of one device, as the pre-aggregation builds it.
     pub(super) fn sketch_operands(&self, operands: &Operands) -> Option<Sketch> {
         let (claim, rule) = (self.problem.build_claim(operands, Ball::ZERO), self.get_sketchable_rule());
-        let claim = if rule.is_some() { Claim { demand: claim.maximum, ..claim } } else { claim };
+        let claim = if rule.is_some() {
+            Claim { demand: Ball::from(operands[2]).max(operands[1].into()), ..claim }
+        } else {
+            claim
+        };
         Some(Sketch::from_ramp(
             &self.cost.build_ramp(&claim).ok()?,
             rule.map(|rule| operands[3] / rule.ramp_width),

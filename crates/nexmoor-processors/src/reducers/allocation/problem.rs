@@ -24,8 +24,11 @@ pub struct Claim {
     pub demand: Ball,
 }
 
-/// A device's weight, minimum, maximum, and its level or else its demand, if all are exact.
-pub(super) type Operands = [f64; 4];
+/// A device's weight, minimum, maximum, its level or else its demand, and its curtailment, if all are exact.
+///
+/// The limits are curtailed, and the last element is 0, unless the demand follows a level between the uncurtailed limits.
+/// The last element is then the fraction by which the curtailment reduces them.
+pub(super) type Operands = [f64; 5];
 
 /// Demand that rises from the minimum to the maximum as `level` falls below `reference`.
 pub(super) struct LevelRule {
@@ -35,9 +38,9 @@ pub(super) struct LevelRule {
 }
 
 impl LevelRule {
-    fn compute_demand(&self, limits: &Claim, reference: Ball, level: Ball) -> Ball {
+    fn compute_demand(&self, [minimum, maximum]: [Ball; 2], reference: Ball, level: Ball) -> Ball {
         let fraction = Ball::from(0.5) + (reference - level) / Ball::from(self.ramp_width);
-        limits.minimum + (limits.maximum - limits.minimum) * fraction.clamp(Ball::ZERO, Ball::ONE)
+        minimum + (maximum.max(minimum) - minimum) * fraction.clamp(Ball::ZERO, Ball::ONE)
     }
 }
 
@@ -53,6 +56,13 @@ pub(super) struct Problem {
     minimum: Operand,
     maximum: Operand,
     curtailment: Option<Curtailment>,
+    /// Whether a demand that follows a level lies between the uncurtailed limits, as from `numerics_version` 3 on.
+    keeps_demand: bool,
+}
+
+/// Returns `limits` less the fraction `reduction`.
+fn reduce_limits(limits: [Bounded; 2], reduction: f64) -> [Bounded; 2] {
+    limits.map(|limit| Bounded { value: (1.0 - reduction) * limit.value, ..limit })
 }
 
 fn read_level_rule(settings: &mut Settings<'_>, level: Operand) -> Result<LevelRule, SettingError> {
@@ -89,7 +99,9 @@ impl Problem {
         };
         let curtailment = Curtailment::from_settings(&mut settings)?;
         settings.refuse_unknown_keys()?;
-        Ok(Self { tree, demand, weight, minimum, maximum, curtailment })
+        let keeps_demand =
+            matches!(demand, Demand::FromLevel(_)) && settings.get_mesh().get_policy().numerics_version >= 3;
+        Ok(Self { tree, demand, weight, minimum, maximum, curtailment, keeps_demand })
     }
 
     /// Returns the range of the values of the stage at `stage_index` that a claim depends on, if only the curtailment reads those.
@@ -99,11 +111,15 @@ impl Problem {
         self.curtailment.as_ref()?.find_range(stage_index)
     }
 
-    /// Returns the minimum and the maximum of `member`, after any curtailment.
-    fn read_range(&self, member: &Member<'_>) -> Result<[Bounded; 2], StageError> {
+    /// Returns the limits between which a demand of `member` follows its level, and the fraction by which the curtailment
+    /// reduces those.
+    fn read_range(&self, member: &Member<'_>) -> Result<([Bounded; 2], f64), StageError> {
         let factor = self.curtailment.as_ref().map_or(1.0, |curtailment| curtailment.compute_factor(member));
         let limits = [self.minimum.read_scalar(member)?, self.maximum.read_scalar(member)?];
-        Ok(limits.map(|limit| Bounded { value: factor * limit.value, ..limit }))
+        Ok(match self.keeps_demand {
+            true => (limits, 1.0 - factor),
+            false => (limits.map(|limit| Bounded { value: factor * limit.value, ..limit }), 0.0),
+        })
     }
 
     /// Returns this round's cap of `group`, apart from any allotment. That of the root group is the quota.
@@ -147,14 +163,15 @@ impl Problem {
             }
     }
 
-    /// Returns the claim of `member` as if it demanded its maximum.
+    /// Returns the claim of `member` as if it demanded the most that its level can.
     pub(super) fn read_limits(
         &self,
         context: &Context<'_>,
         member: &Member<'_>,
     ) -> Result<Claim, StageError> {
         let weight = Ball::from(self.weight.read_scalar(member)?);
-        let [minimum, maximum] = self.read_range(member)?.map(Ball::from);
+        let (range, reduction) = self.read_range(member)?;
+        let [minimum, maximum] = reduce_limits(range, reduction).map(Ball::from);
         if !weight.is_positive() {
             let message = format!("weight is {}; expected above 0", weight.get_value());
             return Err(StageError::new(Reason::ProcessorError, message));
@@ -167,8 +184,8 @@ impl Problem {
             let message = format!("the minimum {minimum} of device {name} exceeds its maximum {maximum}");
             return Err(StageError::new(Reason::Infeasible, message));
         }
-        let maximum = maximum.max(minimum);
-        Ok(Claim { weight, minimum, maximum, demand: maximum })
+        let demand = Ball::from(range[1]).max(range[0].into());
+        Ok(Claim { weight, minimum, maximum: maximum.max(minimum), demand })
     }
 
     pub(super) fn read_claim(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Claim, StageError> {
@@ -176,7 +193,7 @@ impl Problem {
         let demand = match &self.demand {
             Demand::Direct(demand) => demand.read_scalar(member)?.into(),
             Demand::FromLevel(rule) => rule.compute_demand(
-                &claim,
+                self.read_range(member)?.0.map(Ball::from),
                 rule.reference.read_scalar(member)?.into(),
                 rule.level.read_scalar(member)?.into(),
             ),
@@ -196,19 +213,22 @@ impl Problem {
         member: &Member<'_>,
     ) -> Result<Operands, StageError> {
         self.read_limits(context, member)?;
-        let ([weight, .., last], [minimum, maximum]) = (self.list_operands(), self.read_range(member)?);
-        Ok([weight.read_scalar(member)?, minimum, maximum, last.read_scalar(member)?]
+        let ([weight, .., last], ([minimum, maximum], reduction)) =
+            (self.list_operands(), self.read_range(member)?);
+        Ok([weight.read_scalar(member)?, minimum, maximum, last.read_scalar(member)?, reduction.into()]
             .map(|element| element.value))
     }
 
     /// Returns what [`Self::read_claim`] returns for a device with `operands` and `reference`.
     pub(super) fn build_claim(&self, operands: &Operands, reference: Ball) -> Claim {
-        let [weight, minimum, maximum, last] = operands.map(Ball::from);
+        let [weight, low, high, last, _] = operands.map(Ball::from);
+        let [minimum, maximum] =
+            reduce_limits([operands[1].into(), operands[2].into()], operands[4]).map(Ball::from);
         let claim = Claim { weight, minimum, maximum: maximum.max(minimum), demand: last };
         match &self.demand {
             Demand::Direct(_) => claim,
             Demand::FromLevel(rule) => {
-                Claim { demand: rule.compute_demand(&claim, reference, last), ..claim }
+                Claim { demand: rule.compute_demand([low, high], reference, last), ..claim }
             }
         }
     }
@@ -228,6 +248,7 @@ impl Problem {
     pub(super) fn admits_operands(&self, operands: &Operands) -> bool {
         let limits = self.list_operand_limits();
         operands[0] > 0.0
+            && (0.0..=1.0).contains(&operands[4])
             && operands.iter().zip(limits).all(|(value, (low, high))| (low..=high).contains(value))
     }
 

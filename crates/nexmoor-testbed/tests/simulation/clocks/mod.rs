@@ -9,6 +9,7 @@ mod mesh_time;
 mod random_ages;
 mod schedule;
 mod small_errors;
+mod state;
 mod stored_dates;
 
 use std::time::Duration;

@@ -90,10 +90,14 @@ impl Forecast {
         }
         let ramp_width = search.get_sketchable_rule().map(|rule| rule.ramp_width);
         // Returns the level in ramp widths, and a linear stand-in for the share at `reference`.
-        let describe_device = |&[_, minimum, maximum, last]: &Operands, reference: f64| match ramp_width {
-            Some(width) => [last / width, minimum + (maximum - minimum) * (0.5 + (reference - last) / width)],
-            None => [0.0, last.min(maximum).max(minimum)],
-        };
+        let describe_device =
+            |&[_, minimum, maximum, last, reduction]: &Operands, reference: f64| match ramp_width {
+                Some(width) => {
+                    let demand = minimum + (maximum - minimum) * (0.5 + (reference - last) / width);
+                    [last / width, (1.0 - reduction) * demand]
+                }
+                None => [0.0, last.min(maximum).max(minimum)],
+            };
         let (stale_count, fresh_count) = (stale.len() as f64, (pairs.len() + new.len()) as f64);
         let blank_count = samples.len() as f64 - stale_count - fresh_count;
         // Devices without an input report at the rate of the new ones so far. In a first round, almost all do.

@@ -108,7 +108,7 @@ impl GroupTotal {
         self.listed.push(ListedDevice {
             node,
             ramp,
-            maximum: operands[2].max(operands[1]).into(),
+            maximum: ((1.0 - operands[4]) * operands[2].max(operands[1])).into(),
             center_share,
         });
         Some(())

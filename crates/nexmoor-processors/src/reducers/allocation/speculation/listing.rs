@@ -31,15 +31,21 @@ fn encode_decimals(values: &[f64]) -> Option<(u32, Vec<i64>)> {
     })
 }
 
+fn list_columns(has_curtailment: bool) -> core::ops::Range<usize> {
+    0..Operands::default().len() - usize::from(!has_curtailment)
+}
+
 impl Listing {
     pub fn write_to(&self, writer: &mut BitWriter) {
-        writer.write_integer(self.0.len() as i64);
+        // A negative count says that the last column is present.
+        let has_curtailment = self.0.iter().any(|(_, [.., reduction])| *reduction != 0.0);
+        writer.write_integer(if has_curtailment { -1 } else { 1 } * self.0.len() as i64);
         let gaps = self
             .0
             .iter()
             .scan(0, |next, (position, _)| Some(position - core::mem::replace(next, position + 1)));
         writer.write_integers(&Vec::from_iter(gaps.map(|gap| gap as i64)));
-        for column in (0..Operands::default().len()).filter(|_| !self.0.is_empty()) {
+        for column in list_columns(has_curtailment).filter(|_| !self.0.is_empty()) {
             let values = Vec::from_iter(self.0.iter().map(|(_, operands)| operands[column]));
             let decimals = encode_decimals(&values);
             writer
@@ -52,14 +58,15 @@ impl Listing {
     }
 
     pub fn read_from(reader: &mut BitReader<'_>) -> Option<Self> {
+        let signed_count = reader.read_integer()?;
         let count =
-            usize::try_from(reader.read_integer()?).ok().filter(|count| *count <= MAX_LISTED_COUNT)?;
+            usize::try_from(signed_count.unsigned_abs()).ok().filter(|count| *count <= MAX_LISTED_COUNT)?;
         let positions = reader.read_integers(count)?.into_iter().scan(0_usize, |next, gap| {
             *next = next.saturating_add(gap as usize).saturating_add(1);
             Some((*next - 1, Operands::default()))
         });
         let mut devices = Vec::from_iter(positions);
-        for column in (0..Operands::default().len()).filter(|_| count > 0) {
+        for column in list_columns(signed_count < 0).filter(|_| count > 0) {
             let values: Vec<f64> = match reader.read_bits(DECIMALS_BITS)? as u32 {
                 NOT_DECIMAL => (0..count)
                     .map(|_| reader.read_bits(u64::BITS).map(f64::from_bits))
@@ -83,7 +90,13 @@ mod tests {
     #[test]
     fn a_listing_keeps_every_bit_and_decimals_are_short() {
         let build_listing = |level: fn(usize) -> f64| {
-            Listing((0..40).map(|index| (11 * index, [0.5, 0.0, index as f64 / 4.0, level(index)])).collect())
+            Listing(
+                (0..40)
+                    .map(|index| {
+                        (11 * index, [0.5, 0.0, index as f64 / 4.0, level(index), level(index).min(0.0)])
+                    })
+                    .collect(),
+            )
         };
         let levels: [fn(usize) -> f64; 3] = [
             |index| (27_000 + index * index) as f64 / 1e5,

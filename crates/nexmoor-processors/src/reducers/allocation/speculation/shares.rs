@@ -36,10 +36,11 @@ impl BreakpointSearch {
         ramp: &Ramp,
         guess: &GuessBox,
     ) -> Option<[Ball; 2]> {
-        let ([low, high], [_, minimum, maximum, level]) = (guess.get_price_ends(), operands.map(Ball::from));
+        let ([low, high], [_, minimum, maximum, level, _]) =
+            (guess.get_price_ends(), operands.map(Ball::from));
         let is_at_most = |first: Ball, second: Ball| (first - second).get_upper_bound() <= 0.0;
         let (mut intercept, mut reference_slope) = (ramp.intercept, Some(Ball::ZERO));
-        let rule = self.get_sketchable_rule();
+        let (rule, is_curtailed) = (self.get_sketchable_rule(), operands[4] > 0.0);
         if let Some(rule) = rule {
             // A fraction below 0 gives the minimum at every price, whether it is clamped or not.
             let (range, width) = (maximum - minimum, Ball::from(rule.ramp_width));
@@ -48,17 +49,25 @@ impl BreakpointSearch {
             if !is_at_most(Ball::ONE, fraction) {
                 reference_slope = is_at_most(fraction, Ball::ONE).then(|| range / width);
             }
+            // That does not hold for a curtailed minimum, which lies below the smallest demand.
+            if is_curtailed && !is_at_most(Ball::ZERO, fraction) {
+                intercept = ramp.intercept;
+                reference_slope = is_at_most(fraction, Ball::ZERO).then_some(Ball::ZERO);
+            }
         }
+        let is_limited = is_curtailed && self.cost == BuiltInCost::Quadratic;
+        let upper =
+            if is_limited { self.problem.build_claim(operands, Ball::ZERO).maximum } else { ramp.upper };
         let ends = [low, high].map(|price| intercept + ramp.slope * price.into());
         // No price raises a quadratic share above the demand.
-        let has_upper_limit =
-            self.cost != BuiltInCost::Quadratic || (rule.is_none() && !is_at_most(intercept, ramp.upper));
+        let has_upper_limit = self.cost != BuiltInCost::Quadratic
+            || ((rule.is_none() || is_limited) && !is_at_most(intercept, upper));
         let is_constant = is_at_most(maximum, minimum)
             || is_at_most(ramp.upper, ramp.lower)
             || ends.iter().all(|end| is_at_most(*end, ramp.lower))
-            || (has_upper_limit && ends.iter().all(|end| is_at_most(ramp.upper, *end)));
+            || (has_upper_limit && ends.iter().all(|end| is_at_most(upper, *end)));
         let is_inside =
-            |end: &Ball| is_at_most(ramp.lower, *end) && (!has_upper_limit || is_at_most(*end, ramp.upper));
+            |end: &Ball| is_at_most(ramp.lower, *end) && (!has_upper_limit || is_at_most(*end, upper));
         match is_constant {
             true => Some([Ball::ZERO; 2]),
             false => reference_slope.filter(|_| ends.iter().all(is_inside)).map(|slope| [slope, ramp.slope]),

@@ -49,10 +49,13 @@ fn a_binding_round_that_a_blackout_interrupts_counts_exactly_once() {
             run.run_until(2 * index + 1, 5.4 + 0.6 * index as f64 + 0.013 * seed as f64);
             crash_all_devices(&mut run, PERIOD_S - 8.0);
         }
-        run.run_until(10, 55.0);
+        run.run_until(11, 55.0);
         let counts = run.check_answers(0);
+        // After an abandoned iteration, the next cycle completes its step instead.
+        let count_pending = |cycle| if method == "jacobi" { run.count_pending_devices(cycle) } else { 0 };
         assert!(
-            (0..=10).step_by(2).all(|cycle| counts[&cycle] == ROW_COUNT),
+            (0..=10).step_by(2).all(|cycle| counts[&cycle] + count_pending(cycle) == ROW_COUNT)
+                && counts[&11] == ROW_COUNT,
             "{method}, seed {seed}: {counts:?}"
         );
     }

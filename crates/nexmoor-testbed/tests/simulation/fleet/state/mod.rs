@@ -109,17 +109,13 @@ fn list_binding_answers(simulation: &Simulation) -> impl Iterator<Item = (usize,
 struct Run {
     simulation: Simulation,
     bound_cycles: BTreeSet<usize>,
-    has_iteration: bool,
 }
 
 impl Run {
     fn new(scenario: &Scenario, seed: u64) -> Self {
         let simulation = Simulation::new(scenario, seed).unwrap();
         assert!(simulation.get_mesh().get_regions().len() > 1);
-        let method =
-            scenario.deployment.workflow.stages.iter().find_map(|stage| stage.settings.get("method"));
-        let has_iteration = method.is_some_and(|method| *method != Setting::Text("direct".into()));
-        Self { simulation, bound_cycles: BTreeSet::new(), has_iteration }
+        Self { simulation, bound_cycles: BTreeSet::new() }
     }
 
     /// Runs until `offset_s` into `cycle`.
@@ -141,33 +137,24 @@ impl Run {
     fn check_answers(&self, first_cycle: usize) -> BTreeMap<usize, usize> {
         let (mut heads, mut suspended, mut counts) =
             (vec![INITIAL_HEAD; ROW_COUNT], Arc::from([]), BTreeMap::new());
-        // The heads of the last two binding rounds. Curtailment reads the earlier ones after an unfinished iteration.
-        let mut results = [heads.clone(), heads.clone()];
+        // Curtailment reads the heads of the last binding round.
+        let mut bound_heads = heads.clone();
         let mut cycles = self.bound_cycles.range(first_cycle..).copied();
         let first = cycles.next().expect("no cycle has had a binding round");
         for cycle in first..=cycles.next_back().unwrap_or(first) {
             let answers = list_binding_answers(&self.simulation).filter(|(other, _)| *other == cycle);
             let answers = Vec::from_iter(answers.map(|(_, answer)| answer));
             suspended = answers.first().map_or(suspended, |answer| answer.suspended.clone());
-            let compute_share = |heads: &[f64], row: usize| {
-                let is_counted =
-                    self.bound_cycles.contains(&cycle) && !suspended.contains(&NodeId(row as u32));
-                f64::from(is_counted)
+            // Nothing is allocated in the round that completes a deferred step.
+            let is_allocated = self.bound_cycles.contains(&cycle) && self.count_pending_devices(cycle) == 0;
+            let shares = Vec::from_iter((0..ROW_COUNT).map(|row| {
+                f64::from(is_allocated && !suspended.contains(&NodeId(row as u32)))
                     * get_demand(row)
-                    * ((heads[row] - ZERO_AT) / (FULL_AT - ZERO_AT)).clamp(0.0, 1.0)
-            };
-            let [latest, earlier] = results
-                .each_ref()
-                .map(|heads| Vec::from_iter((0..ROW_COUNT).map(|row| compute_share(heads, row))));
-            let is_earlier = answers.iter().filter(|answer| answer.stage_index == ALLOCATION).any(|answer| {
-                let share = answer.value.as_ref().map(|value| value[0]);
-                self.has_iteration
-                    && share.is_some_and(|share| (share - latest[answer.node.to_index()]).abs() > 1e-6)
-            });
-            let shares = if is_earlier { earlier } else { latest };
+                    * ((bound_heads[row] - ZERO_AT) / (FULL_AT - ZERO_AT)).clamp(0.0, 1.0)
+            }));
             heads = solve_step(&heads, &shares);
             if self.bound_cycles.contains(&cycle) {
-                results = [heads.clone(), results[usize::from(is_earlier)].clone()];
+                bound_heads.clone_from(&heads);
             }
             let mut settled = BTreeSet::new();
             for answer in answers.into_iter().filter(|answer| answer.reason.is_none()) {
@@ -186,6 +173,14 @@ impl Run {
         }
         assert_eq!(self.simulation.get_violations(), []);
         counts
+    }
+
+    /// Returns the number of devices whose binding allocation in `cycle` waits for the heads of a deferred step.
+    fn count_pending_devices(&self, cycle: usize) -> usize {
+        let answers = list_binding_answers(&self.simulation).filter(|(other, answer)| {
+            (*other, answer.stage_index, answer.reason) == (cycle, ALLOCATION, Some(Reason::StatePending))
+        });
+        BTreeSet::from_iter(answers.map(|(_, answer)| answer.node)).len()
     }
 
     /// Returns the reasons of the binding answers of the stage at `stage_index` that the running devices hold.

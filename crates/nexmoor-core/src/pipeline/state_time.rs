@@ -1,0 +1,99 @@
+//! Compares each round's time with that of the stored states, and stops the stages that cannot use a state at that time.
+//!
+//! Invariant: no state advances, and nothing is allocated that it would have to include, while the clocks contradict it.
+
+use alloc::format;
+
+use crate::Reason;
+use crate::environment::Environment;
+use crate::stage::{Context, StageError, StateTime};
+use crate::time::Duration;
+use crate::wire::{StateHeader, StateStatus};
+
+/// A site signs a round's time with an error of up to two round timeouts.
+const TIME_ERROR_TIMEOUT_COUNT: u32 = 3;
+/// The initial values date from their plan, by a clock that may be this far ahead of the mesh's.
+const MAX_PLANNER_CLOCK_ERROR: Duration = Duration::from_secs(3600);
+
+/// Returns whether the stage at `stage_index` keeps a state with a [`StateTime`].
+pub(super) fn has_timed_state(environment: &Environment, stage_index: usize) -> bool {
+    environment.mesh.get_policy().has_timed_state() && environment.stages[stage_index].get_state().is_some()
+}
+
+/// Returns `state` as a round reads it that fixes its inputs at `time`, and may bind `binding_cycle`. `previous` is what
+/// the preceding round has read, which knows of the rounds since the tables' state.
+pub(super) fn observe_time(
+    environment: &Environment,
+    (mut state, previous): (StateHeader, Option<&StateHeader>),
+    time: Duration,
+    binding_cycle: Option<u64>,
+) -> StateHeader {
+    let policy = environment.mesh.get_policy();
+    let max_time = time + environment.timing.get_round_timeout() * TIME_ERROR_TIMEOUT_COUNT;
+    let [cycle, max_cycle] =
+        [time, max_time].map(|time| binding_cycle.unwrap_or(policy.locate_cycle(time).0));
+    for (index, status) in state.statuses.iter_mut().enumerate() {
+        let Some(stored) = status.get_time().filter(|_| has_timed_state(environment, index)) else {
+            continue;
+        };
+        let carried = previous.and_then(|previous| previous.statuses.get(index)?.get_time());
+        let carried = carried.filter(|carried| carried.get_latest_cycle() == stored.get_latest_cycle());
+        let backward_step = carried.unwrap_or(stored).backward_step;
+        let time = StateTime { backward_step, ..stored }.observe_cycle(cycle, max_cycle);
+        if time != stored {
+            *status = StateStatus::Timed(time);
+        }
+    }
+    state
+}
+
+/// Returns the cycle of the state of the stage at `stage_index`, if the clocks contradict it in a way that matters to that stage.
+pub(super) fn find_contradicted_cycle(
+    environment: &Environment,
+    context: &Context<'_>,
+    stage_index: usize,
+) -> Option<u64> {
+    let stage = environment.stages[stage_index].get_state()?;
+    let cycles = match context.get_state_time(stage_index) {
+        Some(time) => [time.backward_step?.earliest_cycle, time.get_latest_cycle()],
+        None => {
+            let plan_time = context.find_initial_time(stage_index)?.saturating_sub(MAX_PLANNER_CLOCK_ERROR);
+            let cycles = [context.cycle?, context.mesh.get_policy().locate_cycle(plan_time).0];
+            (cycles[0] < cycles[1]).then_some(cycles)?
+        }
+    };
+    stage.distinguishes_cycles(context.mesh, cycles).then_some(cycles[1])
+}
+
+/// Returns why the stage at `stage_index` cannot run at this round's time, given the time of a state that it keeps, reads
+/// or changes.
+pub(super) fn find_time_error(
+    environment: &Environment,
+    context: &Context<'_>,
+    stage_index: usize,
+) -> Option<StageError> {
+    let workflow = &context.mesh.get_manifest().workflow;
+    context.state.statuses.first()?;
+    let read_indexes = workflow.list_previous_indexes(&workflow.stages[stage_index]);
+    environment.stages.iter().zip(&workflow.stages).enumerate().find_map(|(index, (algorithm, spec))| {
+        let (stage, name) = (algorithm.get_state()?, &spec.name);
+        let is_reader = index != stage_index && read_indexes.contains(&index);
+        let is_source = || {
+            spec.get_upstream_indexes()
+                .chain(stage.list_evaluated_stages())
+                .any(|source| source == stage_index)
+        };
+        if let Some(cycle) = find_contradicted_cycle(environment, context, index)
+            && (index == stage_index || is_reader || is_source())
+        {
+            let time_s = context.mesh.get_policy().get_cycle_start(cycle).as_secs();
+            let message = format!(
+                "the clocks have stepped back behind the state of stage {name}, of Unix time {time_s}"
+            );
+            return Some(StageError::new(Reason::ClockBehindState, message));
+        }
+        let cycle = context.get_state_time(index)?.deferred_cycle.filter(|_| is_reader)?;
+        let message = format!("the state of stage {name} does not include cycle {cycle} yet");
+        Some(StageError::new(Reason::StatePending, message))
+    })
+}

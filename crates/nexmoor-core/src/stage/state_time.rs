@@ -1,0 +1,119 @@
+//! The time of a stage's state, and what the log has seen of clocks that contradict it.
+//!
+//! Invariant: the time never decreases, unless the operator confirms the clocks.
+
+use serde::{Deserialize, Serialize};
+
+/// The time of the state of a [`Stateful`](super::Stateful) stage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateTime {
+    /// The latest cycle whose binding round the elements include.
+    pub cycle: u64,
+    /// A later cycle whose binding round the stage has [deferred](super::Stateful::defer_round).
+    pub deferred_cycle: Option<u64>,
+    /// Present while the clocks contradict those cycles.
+    pub backward_step: Option<BackwardStep>,
+    /// The bits of an `f32` that bounds the error which the elements have accumulated.
+    pub(crate) error_bits: u32,
+}
+
+/// A step of the mesh time to a cycle before a state's. Either the present clocks are behind, or the earlier ones were ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackwardStep {
+    /// The earliest cycle that a round has had since.
+    pub earliest_cycle: u64,
+    /// The cycle of the latest round.
+    pub latest_cycle: u64,
+    /// The cycles by which the clocks must step forward to undo it.
+    pub cycle_count: u64,
+}
+
+impl StateTime {
+    /// Returns the time of a state that includes `cycle`, and whose elements have an error of at most `absolute_error`.
+    pub fn new(cycle: u64, absolute_error: f64) -> Self {
+        let error = absolute_error.min(f32::MAX.into()) as f32;
+        let error = if f64::from(error) < absolute_error { error.next_up() } else { error };
+        Self { cycle, error_bits: error.to_bits(), ..Self::default() }
+    }
+
+    /// Returns a bound on the absolute error of each element, from all rounds since the state was set.
+    pub fn get_absolute_error(&self) -> f64 {
+        f32::from_bits(self.error_bits).into()
+    }
+
+    /// Returns the latest cycle that has changed the elements.
+    pub fn get_latest_cycle(&self) -> u64 {
+        self.deferred_cycle.unwrap_or(self.cycle)
+    }
+
+    /// Returns the time after a round in `cycle`. By the error of that round's clock, it may be in `max_cycle` instead.
+    ///
+    /// Only a forward step undoes a backward one. Clocks that run up to the state's time have not been corrected, so the
+    /// earlier ones may have been ahead, and the state then includes cycles that never passed.
+    pub(crate) fn observe_cycle(self, cycle: u64, max_cycle: u64) -> Self {
+        let state_cycle = self.get_latest_cycle();
+        let initial = BackwardStep { earliest_cycle: state_cycle, latest_cycle: state_cycle, cycle_count: 0 };
+        let step = self.backward_step.unwrap_or(initial);
+        let advance = cycle.saturating_sub(step.latest_cycle);
+        let backward_step = if max_cycle < step.latest_cycle {
+            Some(BackwardStep {
+                earliest_cycle: step.earliest_cycle.min(cycle),
+                latest_cycle: cycle,
+                cycle_count: step.cycle_count.saturating_add(step.latest_cycle - cycle),
+            })
+        } else if step.latest_cycle >= state_cycle || advance == 0 {
+            self.backward_step
+        } else if cycle >= state_cycle && advance >= step.cycle_count {
+            None
+        } else {
+            let cycle_count = step.cycle_count.saturating_sub(advance - 1);
+            Some(BackwardStep { latest_cycle: cycle, cycle_count, ..step })
+        };
+        Self { backward_step, ..self }
+    }
+
+    /// Returns the time once the operator has declared that `present_cycle` is the present one. Elements that the clocks
+    /// contradict then date from that cycle at the latest.
+    pub(crate) fn confirm_clocks(self, present_cycle: u64) -> Self {
+        let latest_cycle =
+            self.get_latest_cycle().min(if self.backward_step.is_some() { present_cycle } else { u64::MAX });
+        Self {
+            cycle: latest_cycle.saturating_sub(self.get_latest_cycle() - self.cycle),
+            deferred_cycle: self.deferred_cycle.map(|_| latest_cycle),
+            backward_step: None,
+            ..self
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether the clocks contradict a state of cycle 100 after rounds in `cycles`.
+    fn has_backward_step(cycles: impl IntoIterator<Item = u64>) -> bool {
+        let observe = |time: StateTime, cycle| time.observe_cycle(cycle, cycle);
+        cycles.into_iter().fold(StateTime::new(100, 0.0), observe).backward_step.is_some()
+    }
+
+    #[test]
+    fn only_forward_steps_undo_a_backward_one() {
+        assert!(!has_backward_step([100, 101, 5000]));
+        assert!(has_backward_step([3, 4, 5]));
+        assert!(!has_backward_step([3, 100]));
+        assert!(!has_backward_step([3, 4, 5, 103]));
+        assert!(!has_backward_step([50, 3, 4, 60, 61, 104]));
+        assert!(has_backward_step(90..120));
+        assert!(has_backward_step((90..95).chain([101])));
+        assert!(has_backward_step((90..120).chain([5000])));
+    }
+
+    #[test]
+    fn a_confirmation_dates_the_state_from_the_operators_time() {
+        let time = StateTime { deferred_cycle: Some(102), ..StateTime::new(100, 1e-9) };
+        let expected = StateTime { cycle: 38, deferred_cycle: Some(40), ..time };
+        assert_eq!(time.observe_cycle(38, 38).confirm_clocks(40), expected);
+        assert_eq!([time.observe_cycle(3, 3).confirm_clocks(105), time.confirm_clocks(40)], [time; 2]);
+        assert!(time.get_absolute_error() >= 1e-9);
+    }
+}

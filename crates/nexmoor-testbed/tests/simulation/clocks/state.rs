@@ -1,0 +1,489 @@
+//! The time of an allotment and of a transient aquifer, against a central solver that runs on the true time.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use nexmoor_core::manifest::{Setting, SparseMatrix};
+use nexmoor_core::wire::Item;
+use nexmoor_core::{Answer, NodeId, Reason};
+use nexmoor_plan::{Deployment, NewEpoch, StageBuilder, WorkflowBuilder};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{PERIOD_S, list_devices, step_clocks};
+use crate::schedules::{inject_fault, observe_items};
+
+const DEVICE_COUNT: usize = 12;
+const ALLOCATION: usize = 1;
+const GROUNDWATER: usize = 2;
+const BALANCE: usize = 3;
+const RAMP_WIDTH: f64 = 0.2;
+const STORAGE: f64 = 40.0;
+const INITIAL_HEAD: f64 = 20.0;
+/// Each row couples to the next on a ring, and leaks to a fixed head of [`INITIAL_HEAD`]. Both are flows in [`PERIOD_S`].
+const COUPLING: f64 = 1.0;
+const LEAKAGE: f64 = 0.2;
+const ALLOTMENT: f64 = 1000.0;
+const DAY_S: f64 = 86_400.0;
+
+/// Returns a ring in which device `k` pumps at row `k`, and all devices share an allotment with `resets`.
+fn build_district(resets: &str, initial_usage: f64) -> Deployment {
+    let count = DEVICE_COUNT as u32;
+    let entries = (0..count).flat_map(|row| {
+        let next = (row + 1) % count;
+        [(row, row, 2.0 * COUPLING + LEAKAGE), (row, next, -COUPLING), (next, row, -COUPLING)]
+    });
+    let allocation = StageBuilder::new("allocation", "allocation")
+        .set_text("quota", "quota")
+        .set_text("maximum", "maximum")
+        .set_text("minimum", "minimum")
+        .set_text("level", "level")
+        .set_number("ramp_width", RAMP_WIDTH)
+        .add_upstream("mean");
+    let groundwater = StageBuilder::new("groundwater", "linear_solve")
+        .add_upstream("allocation")
+        .set_setting(
+            "matrix",
+            Setting::Matrix(Arc::new(SparseMatrix::from_entries(DEVICE_COUNT, entries.collect()))),
+        )
+        .set_setting("constant", Setting::Vector([LEAKAGE * INITIAL_HEAD; DEVICE_COUNT].into()))
+        .set_number("upstream_scale", -1.0)
+        .set_number("storage", STORAGE)
+        .set_number("initial", INITIAL_HEAD)
+        .set_number("period_s", PERIOD_S)
+        .set_text("method", "direct");
+    let devices = Setting::List((0..count).map(|device| Setting::Text(device.to_string())).collect());
+    let [parameter, resets] = ["allotment", resets].map(|text| Setting::Text(text.into()));
+    let group =
+        Setting::List(vec![parameter.clone(), devices, resets, parameter, Setting::Number(initial_usage)]);
+    let balance = StageBuilder::new("balance", "allotment")
+        .set_text("allocation", "allocation")
+        .set_setting("groups", Setting::List(vec![group]));
+    let builder = WorkflowBuilder::default()
+        .add_input("minimum", 0.0..=1e4)
+        .add_input("maximum", 0.0..=1e4)
+        .add_input("level", 0.0..=1.0)
+        .add_stage(StageBuilder::new("mean", "mean").set_text("field", "level"))
+        .add_parameter("quota", 0.0..=1e5, Some(1e3))
+        .add_parameter("allotment", 0.0..=1e9, Some(ALLOTMENT));
+    let mut workflow =
+        builder.add_stage(allocation).add_stage(groundwater).add_stage(balance).build().unwrap();
+    (workflow.policy.period, workflow.policy.input_window) =
+        (Duration::from_secs_f64(PERIOD_S), Duration::from_secs(5));
+    workflow.policy.region_size = 6;
+    let edges = (0..count).flat_map(|index| [1, 2, 3].map(|step| (index, (index + step) % count)));
+    let mut deployment = Deployment::from_edges(count, edges, workflow);
+    deployment.layout.cell_size = 3;
+    deployment.links.iter_mut().for_each(|link| (link.loss, link.delay_ms) = (0.0, 10.0));
+    deployment
+}
+
+fn set_setting(deployment: &mut Deployment, stage_index: usize, key: &str, setting: Setting) {
+    deployment.workflow.stages[stage_index].settings.insert(key.into(), setting);
+}
+
+/// Makes the allocation fall from its whole maximum at `full_at` to 0 at `zero_at` of the previous value of `stage`.
+fn add_curtailment(deployment: &mut Deployment, stage: &str, [zero_at, full_at]: [f64; 2]) {
+    set_setting(deployment, ALLOCATION, "previous", Setting::List(vec![Setting::Text(stage.into())]));
+    set_setting(deployment, ALLOCATION, "curtail.by", Setting::Text(format!("previous.{stage}")));
+    set_setting(deployment, ALLOCATION, "curtail.zero_at", Setting::Number(zero_at));
+    set_setting(deployment, ALLOCATION, "curtail.full_at", Setting::Number(full_at));
+}
+
+/// A simulation, and the state that follows from its shares on the true time.
+struct Run {
+    simulation: Simulation,
+    heads: Vec<f64>,
+    usage: f64,
+    /// When the next cycle starts.
+    start_s: f64,
+    /// The round of the latest binding answers.
+    round: u64,
+}
+
+impl Run {
+    /// Returns a run in which device `k` demands `1 + k % 5`, which is half its maximum.
+    fn new(deployment: &Deployment) -> Self {
+        Self::with_inputs(deployment, |index| vec![0.0, f64::from(2 + index % 5 * 2), 0.25])
+    }
+
+    fn with_inputs(deployment: &Deployment, get_input: impl Fn(u32) -> Vec<f64>) -> Self {
+        let scenario = Scenario::new(deployment.clone()).add_readings(0, get_input);
+        let simulation = Simulation::new(&scenario, 1).unwrap();
+        Self { simulation, heads: vec![INITIAL_HEAD; DEVICE_COUNT], usage: 0.0, start_s: 0.0, round: 0 }
+    }
+
+    fn get_answer(&self, device: usize, stage_index: usize) -> Option<&Answer> {
+        let answers = self.simulation.get_agent(NodeId(device as u32))?.get_binding_answers();
+        answers.get(stage_index).filter(|answer| answer.round.0 > self.round)
+    }
+
+    /// Takes one backward Euler step of `length_s` with `shares`, by Gauss-Seidel sweeps.
+    fn solve_step(&mut self, length_s: f64, shares: &[f64]) {
+        let (previous, length) = (self.heads.clone(), length_s / PERIOD_S);
+        for row in (0..DEVICE_COUNT).cycle().take(30 * DEVICE_COUNT) {
+            let neighbors =
+                self.heads[(row + 1) % DEVICE_COUNT] + self.heads[(row + DEVICE_COUNT - 1) % DEVICE_COUNT];
+            let inflow = STORAGE * previous[row] + length * (LEAKAGE * INITIAL_HEAD + COUPLING * neighbors);
+            self.heads[row] = (inflow - shares[row]) / (STORAGE + length * (LEAKAGE + 2.0 * COUPLING));
+        }
+    }
+
+    /// Runs a cycle of `length_s`, and asserts that its settled heads and balances are the central solver's. Returns the
+    /// reasons of the allocation, the heads and the balance at device 0.
+    #[track_caller]
+    fn run_cycle(&mut self, length_s: f64) -> [Option<Reason>; 3] {
+        self.start_s += length_s;
+        self.simulation.run_until(self.start_s - 2.0);
+        let get_value =
+            |run: &Self, device, stage_index| Some(run.get_answer(device, stage_index)?.value.as_ref()?[0]);
+        let shares = Vec::from_iter(
+            (0..DEVICE_COUNT).map(|device| get_value(self, device, ALLOCATION).unwrap_or(0.0)),
+        );
+        self.solve_step(length_s, &shares);
+        for (device, stage_index) in
+            (0..DEVICE_COUNT).flat_map(|device| [(device, GROUNDWATER), (device, BALANCE)])
+        {
+            let Some(answer) = self.get_answer(device, stage_index).filter(|answer| answer.reason.is_none())
+            else {
+                continue;
+            };
+            let (expected, max_error) = match stage_index {
+                GROUNDWATER => (self.heads[device], answer.error_bound.unwrap() * self.heads[device].abs()),
+                _ => (answer.parameters[1].unwrap() - self.usage, 1e-5),
+            };
+            let error = (answer.value.as_ref().unwrap()[0] - expected).abs();
+            assert!(error <= max_error, "before {} s: expected {expected}: {answer:?}", self.start_s);
+        }
+        self.usage += shares.iter().sum::<f64>();
+        let reasons = [ALLOCATION, GROUNDWATER, BALANCE]
+            .map(|index| self.get_answer(0, index).map_or(Some(Reason::NoRound), |answer| answer.reason));
+        self.round = self.get_answer(0, ALLOCATION).map_or(self.round, |answer| answer.round.0);
+        reasons
+    }
+
+    /// Runs `count` regular cycles, and returns the reasons of the last.
+    #[track_caller]
+    fn run_cycles(&mut self, count: usize) -> [Option<Reason>; 3] {
+        (0..count).map(|_| self.run_cycle(PERIOD_S)).last().unwrap()
+    }
+
+    fn step_all_clocks(&mut self, offset_s: f64) {
+        self.simulation.run_until(self.start_s);
+        let nodes = list_devices(&self.simulation);
+        step_clocks(&mut self.simulation, &nodes, offset_s);
+    }
+
+    /// Switches all devices off for the next `cycle_count` cycles.
+    fn run_blackout(&mut self, cycle_count: usize) {
+        let nodes = list_devices(&self.simulation);
+        inject_fault(&mut self.simulation, FaultKind::Crash, &nodes, 2.5 + cycle_count as f64 * PERIOD_S);
+        self.run_cycles(cycle_count);
+    }
+
+    /// Returns a daily reset at `offset_s` after the start of the simulation.
+    fn format_reset(offset_s: f64) -> String {
+        let start = Self::new(&build_district("never", 0.0)).simulation.get_first_cycle() as f64 * PERIOD_S;
+        let minute = ((start + offset_s).rem_euclid(DAY_S) / 60.0) as u32;
+        format!("daily {:02}:{:02}", minute / 60, minute % 60)
+    }
+}
+
+const SETTLED: [Option<Reason>; 3] = [None; 3];
+
+#[test]
+fn a_boot_with_clocks_that_are_behind_leaves_no_trace_once_they_are_set() {
+    for offset_s in [-3.0 * 3600.0, -20_000.0 * DAY_S] {
+        let mut run = Run::new(&build_district(&Run::format_reset(-7200.0), 0.0));
+        assert_eq!(run.run_cycles(3), SETTLED);
+        run.run_blackout(2);
+        run.step_all_clocks(offset_s);
+        let reasons = run.run_cycles(2);
+        run.step_all_clocks(-offset_s);
+        assert_eq!(run.run_cycles(2), SETTLED);
+        assert_eq!(reasons[0], Some(Reason::ClockBehindState));
+    }
+}
+
+#[test]
+fn initial_values_wait_for_clocks_that_are_behind_their_plan() {
+    let mut deployment = build_district(&Run::format_reset(-7200.0), 400.0);
+    deployment.unix_time = Some(Run::new(&deployment).simulation.get_unix_time());
+    let mut run = Run { usage: 400.0, ..Run::new(&deployment) };
+    run.step_all_clocks(-20_000.0 * DAY_S);
+    run.run_cycles(2);
+    run.step_all_clocks(20_000.0 * DAY_S);
+    assert_eq!(run.run_cycles(2), SETTLED);
+}
+
+#[test]
+fn an_initial_usage_ends_at_a_reset_between_its_plan_and_the_first_binding_round() {
+    let mut deployment = build_district(&Run::format_reset(-600.0), 400.0);
+    deployment.unix_time = Some(Run::new(&deployment).simulation.get_unix_time() - Duration::from_secs(1200));
+    assert_eq!(Run::new(&deployment).run_cycles(2), SETTLED);
+}
+
+/// Returns a run whose clocks have been ahead by `offset_s` for `cycle_count` cycles, and have just returned.
+fn return_from_future(deployment: &Deployment, offset_s: f64, cycle_count: usize) -> Run {
+    let mut run = Run::new(deployment);
+    run.run_cycles(2);
+    run.step_all_clocks(offset_s);
+    // No device can tell these cycles from those after an outage, so the central solver only counts their shares.
+    for _ in 0..cycle_count {
+        run.start_s += PERIOD_S;
+        run.simulation.run_until(run.start_s - 2.0);
+        let shares = (0..DEVICE_COUNT)
+            .map(|device| run.get_answer(device, ALLOCATION).unwrap().value.as_ref().unwrap()[0]);
+        let shares = Vec::from_iter(shares);
+        run.solve_step(PERIOD_S, &shares);
+        run.usage += shares.iter().sum::<f64>();
+        run.round = run.get_answer(0, ALLOCATION).unwrap().round.0;
+    }
+    run.step_all_clocks(-offset_s);
+    run
+}
+
+#[test]
+fn clocks_that_return_from_the_future_settle_no_refilled_balance_and_no_recovered_head() {
+    let deployment = build_district(&Run::format_reset(-7200.0), 0.0);
+    // The clocks return to unused cycles, run up to the state's time, or return to cycles that have had their rounds.
+    for (offset_s, cycle_count) in [(400.0 * DAY_S, 1), (6.0 * PERIOD_S, 2), (4.0 * PERIOD_S, 6)] {
+        let mut run = return_from_future(&deployment, offset_s, cycle_count);
+        assert_eq!(run.run_cycles(9)[0], Some(Reason::ClockBehindState), "offset_s {offset_s}");
+    }
+}
+
+#[test]
+fn an_epoch_continues_a_state_that_clocks_in_the_future_have_left() {
+    let mut deployment = build_district("never", 0.0);
+    let mut run = return_from_future(&deployment, 400.0 * DAY_S, 1);
+    assert_eq!(run.run_cycles(2), [Some(Reason::ClockBehindState), Some(Reason::WaitingForUpstream), None]);
+    deployment.new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost: Vec::new() });
+    run.simulation.set_keeps_values(true);
+    run.simulation.plan_update(&deployment, &[]).unwrap();
+    assert_eq!(run.simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+    run.simulation.run_until(run.start_s + 4.0 * PERIOD_S - 2.0);
+    assert!((0..4).all(|index| run.get_answer(0, index).is_some_and(|answer| answer.reason.is_none())));
+}
+
+#[test]
+fn an_edited_offset_neither_skips_nor_repeats_a_reset() {
+    // The switch falls between the two times, in cycle 4 or 5.
+    for (reset_cycles, expected_cycle) in [([2.0, 8.0], 2..=2), ([8.0, 2.0], 4..=6)] {
+        let [before, after] =
+            reset_cycles.map(|cycle| build_district(&Run::format_reset(cycle * PERIOD_S), 0.0));
+        let mut simulation = Run::new(&before).simulation;
+        let balances = Vec::from_iter((0..11).filter_map(|cycle| {
+            if cycle == 4 {
+                simulation.plan_update(&after, &[]).unwrap();
+                assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+            }
+            simulation.run_until(f64::from(cycle + 1) * PERIOD_S - 2.0);
+            let answer = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers().get(BALANCE)?;
+            Some((cycle, answer.value.as_ref().unwrap()[0]))
+        }));
+        let resets = Vec::from_iter(balances[1..].iter().filter(|(_, balance)| *balance == ALLOTMENT));
+        assert!(matches!(resets[..], [(cycle, _)] if expected_cycle.contains(cycle)), "{balances:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no binding round in a repeated cycle")]
+fn known_issue_cycles_that_repeat_after_a_backward_step_have_no_binding_round() {
+    let mut run = Run::new(&build_district("never", 0.0));
+    run.run_cycles(4);
+    run.step_all_clocks(-3.0 * PERIOD_S);
+    assert_ne!(run.run_cycles(2)[0], Some(Reason::NoRound), "no binding round in a repeated cycle");
+}
+
+#[test]
+fn each_step_has_the_length_of_its_cycle_across_a_change_of_the_schedule() {
+    for (period_s, offset_s, has_blackout) in
+        [(180, 0, false), (40, 0, false), (60, 25, false), (180, 7, true)]
+    {
+        let mut deployment = build_district("never", 0.0);
+        let mut run = Run::new(&deployment);
+        run.run_cycles(2);
+        let policy = &mut deployment.workflow.policy;
+        (policy.period, policy.schedule_offset) =
+            (Duration::from_secs(period_s), Duration::from_secs(offset_s));
+        deployment.schedule_change.unix_time =
+            Some(run.simulation.get_unix_time() + Duration::from_secs(250));
+        let mesh = run.simulation.plan_update(&deployment, &[]).unwrap().mesh.clone();
+        assert_eq!(run.simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+        let cycles = run.simulation.get_first_cycle() + 2..;
+        let lengths_s = cycles.map(|cycle| mesh.get_policy().get_cycle_lengths(cycle).1.as_secs_f64());
+        let lengths_s = Vec::from_iter(lengths_s.take(if has_blackout { 40 } else { 8 }));
+        for (index, length_s) in lengths_s.iter().enumerate() {
+            if has_blackout && index == 3 {
+                let (nodes, duration_s) =
+                    (list_devices(&run.simulation), lengths_s[3..38].iter().sum::<f64>());
+                inject_fault(&mut run.simulation, FaultKind::Crash, &nodes, duration_s + 2.5);
+            }
+            let (reasons, is_off) = (run.run_cycle(*length_s), has_blackout && (3..38).contains(&index));
+            assert!(
+                index < 2 || is_off || reasons == SETTLED,
+                "period_s {period_s}, index {index}: {reasons:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn heads_after_a_long_gap_are_those_of_one_step_for_each_cycle() {
+    let mut run = Run::new(&build_district("never", 0.0));
+    for cycle_count in [3, 17, 144] {
+        assert_eq!(run.run_cycles(3), SETTLED);
+        run.run_blackout(cycle_count);
+    }
+    assert_eq!(run.run_cycles(1), SETTLED);
+}
+
+#[test]
+fn heads_outside_their_valid_range_keep_the_state_and_every_cycle_of_pumping() {
+    for (has_curtailment, cycle_count) in [(false, 9), (false, 10), (true, 10)] {
+        let mut deployment = build_district("never", 0.0);
+        set_setting(
+            &mut deployment,
+            GROUNDWATER,
+            "row_ranges",
+            Setting::Vector([19.6, 30.0].repeat(DEVICE_COUNT).into()),
+        );
+        if has_curtailment {
+            add_curtailment(&mut deployment, "groundwater", [15.0, 16.0]);
+        }
+        let mut run = Run::new(&deployment);
+        let reasons = Vec::from_iter((0..cycle_count).map(|_| run.run_cycle(PERIOD_S)));
+        assert!(reasons.iter().any(|reasons| reasons[1] == Some(Reason::OutOfRange)), "{reasons:?}");
+        // The heads are still outside their range after the first gap, so a deferred cycle may follow skipped ones.
+        run.run_blackout(20);
+        run.run_cycles(1);
+        run.run_blackout(600);
+        assert_eq!(run.run_cycles(2), SETTLED);
+    }
+}
+
+#[test]
+fn a_partial_share_defers_the_pumping_of_its_cycle() {
+    let mut deployment = build_district("never", ALLOTMENT - 1e-6);
+    add_curtailment(&mut deployment, "groundwater", [15.0, 16.0]);
+    deployment.workflow.parameters[0].default = Some(1e5);
+    let get_input = |index| vec![0.0, 1e4, if index == 3 { 0.301 } else { 0.25 }];
+    let mut run = Run { usage: ALLOTMENT - 1e-6, ..Run::with_inputs(&deployment, get_input) };
+    assert_eq!(run.run_cycles(1)[1], Some(Reason::WaitingForUpstream));
+    run.simulation.submit_parameter(NodeId(0), "allotment", 1.1 * ALLOTMENT).unwrap();
+    assert_eq!(run.run_cycles(2), SETTLED);
+}
+
+#[test]
+fn the_previous_balance_is_each_devices_last_binding_balance() {
+    let mut deployment = build_district("never", 100.0);
+    add_curtailment(&mut deployment, "balance", [0.0, 2.0 * ALLOTMENT]);
+    let mut run = Run { usage: 100.0, ..Run::new(&deployment) };
+    let mut previous_balance = ALLOTMENT - 100.0;
+    for _ in 0..4 {
+        assert_eq!(run.run_cycles(1), SETTLED);
+        let get_value = |device, stage_index: usize| {
+            run.simulation.get_agent(NodeId(device)).unwrap().get_binding_answers()[stage_index]
+                .value
+                .as_ref()
+                .unwrap()[0]
+        };
+        for device in 0..DEVICE_COUNT as u32 {
+            let expected = f64::from(1 + device % 5) * previous_balance / ALLOTMENT;
+            assert!((get_value(device, ALLOCATION) - expected).abs() < 1e-6, "device {device}");
+        }
+        previous_balance = get_value(0, BALANCE);
+    }
+}
+
+#[test]
+fn a_preview_includes_the_next_cycles_reset() {
+    let mut run = Run::new(&build_district(&Run::format_reset(PERIOD_S), 0.0));
+    run.simulation.run_until(25.0);
+    run.simulation.submit_input(NodeId(0), &[0.0, 1.0, 0.25]).unwrap();
+    run.simulation.run_until(50.0);
+    assert_eq!(run.simulation.get_agent(NodeId(0)).unwrap().get_answers()[BALANCE].binding_cycle, None);
+    assert_eq!(run.simulation.get_settled_value(NodeId(0), BALANCE), Some(&[ALLOTMENT][..]));
+}
+
+/// Returns the input of the device at `index` in `cycle`. Some levels lie beyond either end of the demand's ramp.
+fn compute_input(index: u32, cycle: u32) -> Vec<f64> {
+    let level = 0.1 + 0.03 * f64::from(index * 5 % 12) + 1e-4 * f64::from(cycle * index % 7);
+    vec![0.5, f64::from(4 + index % 3), level]
+}
+
+#[test]
+fn curtailment_reduces_the_limits_and_leaves_the_demand() {
+    for quota in [1000.0, 18.0] {
+        let mut deployment = build_district("never", 0.0);
+        add_curtailment(&mut deployment, "groundwater", [19.0, 20.4]);
+        deployment.workflow.parameters[0].default = Some(quota);
+        let mut run = Run::with_inputs(&deployment, |index| compute_input(index, 0));
+        for cycle in 0..10 {
+            let inputs = Vec::from_iter((0..DEVICE_COUNT as u32).map(|index| compute_input(index, cycle)));
+            run.simulation.run_until(run.start_s + 1.0);
+            (0..)
+                .zip(&inputs)
+                .for_each(|(index, input)| run.simulation.submit_input(NodeId(index), input).unwrap());
+            let (heads, mean) = (run.heads.clone(), inputs.iter().map(|input| input[2]).sum::<f64>() / 12.0);
+            let compute_share = |device: usize, price: f64| {
+                let ([minimum, maximum, level], factor) =
+                    (inputs[device][..].try_into().unwrap(), (heads[device] - 19.0) / 1.4);
+                let demand =
+                    minimum + (maximum - minimum) * (0.5 + (mean - level) / RAMP_WIDTH).clamp(0.0, 1.0);
+                (demand - price).clamp(factor * minimum, factor * maximum)
+            };
+            let [_, price] = (0..60).fold([0.0, 10.0], |[low, high]: [f64; 2], _| {
+                let total: f64 =
+                    (0..DEVICE_COUNT).map(|device| compute_share(device, low.midpoint(high))).sum();
+                if total > quota { [low.midpoint(high), high] } else { [low, low.midpoint(high)] }
+            });
+            assert_eq!(run.run_cycles(1), SETTLED);
+            for device in 0..DEVICE_COUNT {
+                let answers = run.simulation.get_agent(NodeId(device as u32)).unwrap().get_binding_answers();
+                let (share, expected) =
+                    (answers[ALLOCATION].value.as_ref().unwrap()[0], compute_share(device, price));
+                assert!(
+                    (share - expected).abs() < 1e-6,
+                    "cycle {cycle}, device {device}: {share}; expected {expected}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn every_method_keeps_a_years_errors_within_the_tolerance() {
+    const CYCLE_COUNT: u32 = 12;
+    for method in ["direct", "jacobi", "block_jacobi"] {
+        let mut deployment = build_district("never", 0.0);
+        set_setting(&mut deployment, GROUNDWATER, "method", Setting::Text(method.into()));
+        deployment.workflow.parameters[0].default = Some(18.0);
+        let mut run = Run::with_inputs(&deployment, |index| compute_input(index, 0));
+        let error = Arc::new(Mutex::new(0.0));
+        let largest_error = error.clone();
+        run.run_cycles(1);
+        observe_items(&mut run.simulation, move |item| {
+            if let Item::Decision(decision) = item
+                && let Some(header) = decision.content.proposal.get_header()
+                && let Some(time) = header.state.statuses[GROUNDWATER].get_time()
+            {
+                let mut error = largest_error.lock().unwrap();
+                *error = time.get_absolute_error().max(*error);
+            }
+        });
+        for cycle in 1..=CYCLE_COUNT {
+            run.simulation.run_until(run.start_s + 1.0);
+            (0..12).for_each(|index| {
+                run.simulation.submit_input(NodeId(index), &compute_input(index, cycle)).unwrap()
+            });
+            assert_eq!(run.run_cycles(1), SETTLED);
+        }
+        let yearly_error = *error.lock().unwrap() / f64::from(CYCLE_COUNT) * 365.0 * 288.0 / INITIAL_HEAD;
+        let answer = &run.simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[GROUNDWATER];
+        assert_eq!(answer.method, Some(method));
+        assert!(yearly_error > 0.0 && yearly_error < 0.5e-6, "{method}: {yearly_error}");
+    }
+}
