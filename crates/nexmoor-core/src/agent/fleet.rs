@@ -100,9 +100,12 @@ impl Agent {
             });
             agent.distribution.set_council_abandoned(&header, is_abandoned);
             let (mesh, council) = (agent.get_mesh(), &agent.protocol.runtime.get_configuration().council);
+            let is_retiring = next.as_ref().is_some_and(|next| {
+                mesh.get_manifest().map_nodes(next)[agent.get_node().to_index()].is_none()
+            });
             let has_handover = next.as_ref().is_some_and(|next| {
                 next.keeps_state_of(mesh.get_manifest())
-                    && can_follow_council(mesh, next, agent.get_node(), council)
+                    && (is_retiring || can_follow_council(mesh, next, agent.get_node(), council))
             });
             // The manifest may be the repair of a log that has never started.
             let has_log_begun =
@@ -117,9 +120,7 @@ impl Agent {
                 });
             }
             agent.protocol.runtime.environment.request_pass();
-            agent.protocol.deliveries.is_retiring = next.is_some_and(|next| {
-                agent.get_mesh().get_manifest().map_nodes(&next)[agent.get_node().to_index()].is_none()
-            });
+            agent.protocol.deliveries.is_retiring = is_retiring;
             Ok(())
         })
     }
@@ -306,7 +307,14 @@ impl Agent {
                 outcome.is_some_and(|view| view.evaluator.header.round <= proposal.round)
                     && self.is_log_running(now)
             };
-            proposal.find_unsaved_round(None).is_some() || !has_latest_decision()
+            let locked = self.protocol.runtime.get_member_state().acceptor.get_locked_proposal();
+            let is_unsaved = locked
+                .filter(|locked| locked.round > proposal.round)
+                .into_iter()
+                .chain([proposal])
+                .any(|held| held.find_unsaved_round(None).is_some());
+            // No neighbor tells a retired device of the switch, so it stays only for a save that it knows to be due.
+            is_unsaved || !(self.protocol.deliveries.is_retiring || has_latest_decision())
         };
         self.distribution.is_activation_due(now, &self.slots.links, is_saving)
     }

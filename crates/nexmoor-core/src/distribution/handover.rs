@@ -16,8 +16,8 @@ pub(crate) enum StateHandover {
     Resumed,
 }
 
-/// Returns whether the links that `next` keeps connect `node` to a quorum of `council`. Otherwise no neighbor would tell it
-/// that they have switched, and its own switch would make none of them follow.
+/// Returns whether the links that `next` keeps connect `node` to a member of `council`, and with the retired members to a
+/// quorum. Otherwise no neighbor might tell it that the state is saved.
 pub(crate) fn can_follow_council(mesh: &Mesh, next: &Manifest, node: NodeId, council: &Committee) -> bool {
     let next_nodes = mesh.get_manifest().map_nodes(next);
     let links = next.links.iter().map(|link| link.nodes.map(Some));
@@ -30,5 +30,8 @@ pub(crate) fn can_follow_council(mesh: &Mesh, next: &Manifest, node: NodeId, cou
             pending.extend((is_kept && reached.insert(neighbor)).then_some(neighbor));
         }
     }
-    council.members.iter().filter(|member| reached.contains(member)).count() >= council.quorum.into()
+    let reached_count = council.members.iter().filter(|member| reached.contains(member)).count();
+    let retired_count =
+        council.members.iter().filter(|member| next_nodes[member.to_index()].is_none()).count();
+    reached_count > 0 && reached_count + retired_count >= council.quorum.into()
 }

@@ -11,6 +11,7 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
+use crate::pipeline::computations::select_reducing_configuration;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{Dependency, OutcomeScope, Progress, Statement, Threshold};
 use crate::{NodeId, ZoneId};
@@ -41,7 +42,8 @@ pub(crate) fn handle_reduce(
     let Some(computation) = computations.find_by_phase(id) else {
         return computations.answer_idle_phase(runtime, header, id);
     };
-    if !computation.configuration.get_sites(&environment.mesh, region).contains(header.author) {
+    let configurations = [&computation.configuration, &select_reducing_configuration(runtime, computation)];
+    if !configurations.iter().any(|held| held.get_sites(&environment.mesh, region).contains(header.author)) {
         return Verdict::Done;
     }
     // A root member on an empty disk relies on this order (D3).

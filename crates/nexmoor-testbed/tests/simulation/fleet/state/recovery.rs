@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use nexmoor_core::manifest::Link;
+use nexmoor_core::manifest::{Committee, Link};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_plan::{Deployment, NewEpoch};
-use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::fault::{Fault, FaultKind};
 
-use super::super::{add_fault, add_link, submit_update};
+use super::super::{add_fault, add_link, add_partition, submit_update};
 use super::random_faults::{build_district, check_district, count_settled_devices, start_run};
 use super::{ALLOCATION, GROUNDWATER, PERIOD_S, Run};
 
@@ -165,4 +165,80 @@ fn suspending_a_region_whose_sites_are_all_unreachable_keeps_the_state() {
         run.simulation.submit_suspension(entry, Vec::new()).unwrap();
         assert_state_continues(&mut run, "direct", 9, LARGE_DEVICE_COUNT);
     }
+}
+
+/// Runs until the first device knows that cycle 2 is bound.
+fn run_until_decision(run: &mut Run) {
+    run.run_until(2, 4.0);
+    while !run.bound_cycles.contains(&2) {
+        run.run_until(0, run.simulation.get_time_s() + 0.01);
+    }
+}
+
+/// No site of the binding round's own configuration can sign the phase that a blackout has interrupted.
+#[test]
+fn later_sites_finish_a_binding_round_whose_own_sites_are_gone() {
+    let mut deployment = build_dense_district(DEVICE_COUNT, "direct");
+    deployment.workflow.policy.region_size = 30;
+    let mut run = start_district(&deployment);
+    let configuration = run.simulation.get_mesh().get_first_configuration().clone();
+    let select_members = |site: &Committee| {
+        let mut members = site.members.clone();
+        members.sort_by_key(|node| {
+            (configuration.roots[0].contains(*node), configuration.council.contains(*node))
+        });
+        members.into_iter().take(3)
+    };
+    let lost = Vec::from_iter(configuration.regions[0].0.iter().flat_map(select_members));
+    // The first farm's balance runs out in cycle 2, so the guess misses.
+    run.simulation.submit_parameter(NodeId(0), "farm_0", 2.5 * DEVICE_COUNT as f64).unwrap();
+    run_until_decision(&mut run);
+    let others = Vec::from_iter(run.simulation.get_mesh().get_nodes().filter(|node| !lost.contains(node)));
+    crash_devices(&mut run, &lost, 20.0 * PERIOD_S);
+    crash_devices(&mut run, &others, 1.0);
+    run.run_until(7, PERIOD_S - 1.0);
+    assert_eq!(count_settled_devices(&run, 7, GROUNDWATER), others.len(), "{:?}", run.bound_cycles);
+}
+
+#[test]
+fn a_plan_that_retires_a_third_of_the_council_waits_for_the_state() {
+    let deployment = build_dense_district(24, "direct");
+    let mut run = start_district(&deployment);
+    // A replacement retires the former key, and keeps the workflow.
+    let council = run.simulation.get_mesh().get_first_configuration().council.members.clone();
+    let replaced = Vec::from_iter(
+        council.iter().filter(|node| **node != SUSPENDED).take(6).map(|node| node.0.to_string()),
+    );
+    let entry = council[15];
+    run.run_until(2, 0.0);
+    let version = run.simulation.plan_update(&deployment, &replaced).unwrap().mesh.get_manifest().version;
+    assert_eq!(run.simulation.submit_manifest(entry, version), Some(Ok(())));
+    run_until_decision(&mut run);
+    let sides = (0..24).map(|index| vec![NodeId(index)]).collect();
+    let (kind, now_s) = (FaultKind::Partition { sides, one_way: false }, run.simulation.get_time_s());
+    run.simulation.inject_fault(&Fault::new(kind, [], now_s, now_s + 3.0 * PERIOD_S)).unwrap();
+    run.run_until(4, 50.0);
+    assert_eq!(run.simulation.get_manifest_version(entry), 1);
+    run.run_until(10, 50.0);
+    let answers = run.simulation.get_agent(entry).unwrap().get_binding_answers();
+    assert_eq!((run.simulation.get_manifest_version(entry), answers[GROUNDWATER].reason), (2, None));
+}
+
+/// Version 3 reaches one side before its switch to version 2, and the other side after it.
+#[test]
+fn a_second_plan_near_the_switch_of_the_first_does_not_stop_the_rounds() {
+    let deployment = build_dense_district(24, "direct");
+    let mut run = start_district(&deployment);
+    submit_update(&mut run.simulation, &deployment, 0);
+    run.simulation.run_for(10.0);
+    let status = run.simulation.get_agent(NodeId(0)).unwrap().get_update_status().unwrap();
+    let remaining =
+        run.simulation.update_agent(NodeId(0), |_, now| status.activation_time.unwrap() - now).unwrap();
+    run.run_until(0, run.simulation.get_time_s() + remaining.as_secs_f64() - 2.0);
+    add_partition(&mut run.simulation, [0..12, 12..24], 10.0);
+    submit_update(&mut run.simulation, &deployment, 0);
+    run.simulation.run_for(9.0);
+    assert_eq!([0, 18].map(|index| run.simulation.get_manifest_version(NodeId(index))), [1, 2]);
+    assert_state_continues(&mut run, "direct", 8, 24);
+    assert_eq!(run.simulation.get_manifest_version(NodeId(0)), 3);
 }
