@@ -8,10 +8,13 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use super::Agent;
-use crate::Instant;
 use crate::command::format_ignored_input;
 use crate::input::validate_input;
+use crate::log::SubmissionTime;
+use crate::protocol::Protocol;
 use crate::time::Duration;
+use crate::wire::{Input, Reading};
+use crate::{Event, Instant};
 
 /// A sensor is stuck once its readings have been equal for this many periods: 12 hours at a period of 5 minutes.
 const STUCK_PERIOD_COUNT: u32 = 144;
@@ -26,8 +29,19 @@ pub(super) struct EqualReadings {
     count: u32,
 }
 
-/// By the name of the field.
-pub(super) type SensorHistory = BTreeMap<String, EqualReadings>;
+#[derive(Clone, Default)]
+pub(super) struct SensorHistory {
+    /// By the name of the field.
+    readings: BTreeMap<String, EqualReadings>,
+    /// When the latest input was submitted, if it has a reading that this boot could not yet replace by a mean.
+    unchecked_time: Option<SubmissionTime>,
+}
+
+impl SensorHistory {
+    pub fn handle_deletion(&mut self) {
+        self.unchecked_time = None;
+    }
+}
 
 impl Agent {
     fn is_input_ignored(&self, field: &str) -> bool {
@@ -36,31 +50,87 @@ impl Agent {
         commands.is_listed(&format_ignored_input(device.name.as_str(), field))
     }
 
-    /// Records the valid input `readings`, and returns the values to submit.
-    pub(super) fn substitute_means(&mut self, now: Instant, readings: &[f64]) -> Vec<f64> {
-        let (mesh, mut values) = (self.get_mesh().clone(), readings.to_vec());
+    /// Returns the last mean of `field` that has settled in this boot.
+    fn find_settled_mean(&self, field: &str) -> Option<f64> {
+        let stage_index = self.get_mesh().get_manifest().workflow.find_mean_stage(field)?;
+        self.find_last_settled_answer(stage_index)?.1.value.as_ref()?.first().copied()
+    }
+
+    /// Returns that mean, or else the stored one, which exists only while `field` is ignored.
+    fn find_mean(&self, field: &str) -> Option<f64> {
+        let stored_means = &self.protocol.runtime.get_device_state().sensor_means;
+        self.find_settled_mean(field).or_else(|| stored_means.get(field).copied())
+    }
+
+    /// Returns the valid input `readings` with the mean in each ignored field, and whether every sensor has a known mean.
+    fn replace_ignored_fields(&self, readings: &[f64]) -> (Vec<f64>, bool) {
+        let (mesh, mut values, mut has_all_means) = (self.get_mesh(), readings.to_vec(), true);
         let workflow = &mesh.get_manifest().workflow;
-        for (index, (field, &value)) in workflow.inputs.iter().zip(readings).enumerate() {
-            let Some(stage_index) = workflow.find_mean_stage(&field.name) else { continue };
-            let held = self.sensors.get(&field.name).filter(|held| held.value == value);
-            let (first_time, count) =
-                held.map_or((now, 1), |held| (held.first_time, held.count.saturating_add(1)));
-            self.sensors
-                .insert(field.name.clone(), EqualReadings { value, first_time, last_time: now, count });
-            if !self.is_input_ignored(&field.name) {
-                continue;
-            }
-            // After a restart, the stored input has the mean until an answer has settled.
-            let stored = self.protocol.runtime.get_device_state().input.as_ref();
-            let mean = (self.find_last_settled_answer(stage_index))
-                .and_then(|(_, answer)| answer.value.as_ref()?.first())
-                .or_else(|| stored?.reading.values.as_ref()?.get(index));
-            values[index] = mean.map_or(value, |mean| mean.clamp(field.minimum, field.maximum));
-            if validate_input(&mesh, self.get_node(), &values).is_err() {
-                values[index] = value;
+        for (index, field) in workflow.inputs.iter().enumerate() {
+            match self.find_mean(&field.name) {
+                Some(mean) if self.is_input_ignored(&field.name) => {
+                    values[index] = mean.clamp(field.minimum, field.maximum);
+                    if validate_input(mesh, self.get_node(), &values).is_err() {
+                        values[index] = readings[index];
+                    }
+                }
+                mean => has_all_means &= mean.is_some() || workflow.find_mean_stage(&field.name).is_none(),
             }
         }
+        (values, has_all_means)
+    }
+
+    /// Records the valid input `readings`, and returns the values to submit.
+    pub(super) fn substitute_means(&mut self, now: Instant, readings: &[f64]) -> Vec<f64> {
+        let mesh = self.get_mesh().clone();
+        let workflow = &mesh.get_manifest().workflow;
+        for (field, &value) in workflow.inputs.iter().zip(readings) {
+            if workflow.find_mean_stage(&field.name).is_some() {
+                let held = self.sensors.readings.get(&field.name).filter(|held| held.value == value);
+                let (first_time, count) =
+                    held.map_or((now, 1), |held| (held.first_time, held.count.saturating_add(1)));
+                let equal_readings = EqualReadings { value, first_time, last_time: now, count };
+                self.sensors.readings.insert(field.name.clone(), equal_readings);
+            }
+        }
+        let (values, has_all_means) = self.replace_ignored_fields(readings);
+        let Protocol { runtime, participant, .. } = &mut self.protocol;
+        runtime.environment.now = now;
+        self.sensors.unchecked_time =
+            (!has_all_means).then(|| participant.client.get_submission_time(&runtime.environment));
         values
+    }
+
+    /// Keeps the means of the ignored fields on the disk, for a reading that precedes the next boot's first answer. If
+    /// the stored input has a reading from before its mean was known, the mean replaces it, and the input keeps its age.
+    pub(super) fn update_sensor_means(&mut self) {
+        if !self.protocol.runtime.environment.events.iter().any(|event| matches!(event, Event::Answer(_))) {
+            return;
+        }
+        let fields = self.get_mesh().get_manifest().workflow.inputs.iter().map(|field| &field.name);
+        let means = BTreeMap::from_iter(
+            (fields.filter(|field| self.is_input_ignored(field)))
+                .filter_map(|field| Some((field.clone(), self.find_mean(field)?))),
+        );
+        let store = &mut self.protocol.runtime.store;
+        // A new value of a stored mean is not worth a write of its own.
+        let has_same_fields = store.get_state().device.sensor_means.keys().eq(means.keys());
+        let state = if has_same_fields { store.modify_state_lazily() } else { store.modify_state() };
+        state.device.sensor_means = means;
+        self.resubmit_unchecked_input();
+    }
+
+    fn resubmit_unchecked_input(&mut self) -> Option<()> {
+        let (store, time) = (&self.protocol.runtime.store, self.sensors.unchecked_time?);
+        (!store.has_submission() && !store.has_write_failed()).then_some(())?;
+        let reading = store.get_state().device.input.as_ref()?.reading.clone();
+        let (values, has_all_means) = self.replace_ignored_fields(reading.values.as_ref()?);
+        self.sensors.unchecked_time.take_if(|_| has_all_means)?;
+        (reading.values.as_ref() != Some(&values)).then_some(())?;
+        let id = self.protocol.participant.client.allocate_input_id();
+        let input = Input { id, reading: Reading::new(Some(values), reading.submitted_s) };
+        self.protocol.runtime.store.submit_input(input, time);
+        Some(())
     }
 
     /// Returns each stuck sensor that the operator does not ignore: its field, its value, and how long it has had that
@@ -74,6 +144,6 @@ impl Agent {
                 && workflow.find_mean_stage(field).is_some();
             (is_stuck && !self.is_input_ignored(field)).then(|| (field.clone(), held.value, duration))
         };
-        self.sensors.iter().filter_map(find_stuck).collect()
+        self.sensors.readings.iter().filter_map(find_stuck).collect()
     }
 }

@@ -64,6 +64,7 @@ fn convert_device(device: Device) -> DeviceState {
         input: device.input,
         original_input: device.original_input,
         dates: device.dates,
+        sensor_means: Default::default(),
         ancestry: device.ancestry,
         accounts: device.accounts,
         commands: device.commands,

@@ -33,13 +33,17 @@ fn run_cycles(simulation: &mut Simulation, cycle_count: u32) -> (f64, Vec<String
     )
 }
 
-#[test]
-fn a_stuck_sensor_is_reported_and_stays_ignored_after_a_restart_and_a_new_manifest() {
+fn create_deployment() -> Deployment {
     let mut workflow = parse_workflow(WORKFLOW).unwrap();
     (workflow.policy.period, workflow.policy.input_window) =
         (Duration::from_secs_f64(PERIOD_S), Duration::from_secs(2));
     let edges = (0..6).flat_map(|index| (0..index).map(move |other| (other, index)));
-    let mut deployment = Deployment::from_edges(6, edges, workflow);
+    Deployment::from_edges(6, edges, workflow)
+}
+
+#[test]
+fn a_stuck_sensor_is_reported_and_stays_ignored_after_a_restart_and_a_new_manifest() {
+    let mut deployment = create_deployment();
     let mut simulation = Simulation::new(&Scenario::new(deployment.clone()), 1).unwrap();
     assert_eq!(run_cycles(&mut simulation, 140), (0.0, vec![]));
     assert_eq!(run_cycles(&mut simulation, 6), (0.0, vec!["level".into()]));
@@ -60,4 +64,46 @@ fn a_stuck_sensor_is_reported_and_stays_ignored_after_a_restart_and_a_new_manife
 
     simulation.submit_suspension(NodeId(1), Vec::new()).unwrap();
     assert_eq!(run_cycles(&mut simulation, 4).0, 0.0);
+}
+
+/// Ignores the last device's sensor, and restarts that device with `kind` at the start of a cycle. Its first reading since
+/// the command precedes its first answer. Returns the levels that it has counted in its answers since then.
+fn list_counted_levels_after_restart(kind: FaultKind) -> Vec<f64> {
+    let mut simulation = Simulation::new(&Scenario::new(create_deployment()), 1).unwrap();
+    run_cycles(&mut simulation, 2);
+    simulation.submit_suspension(NodeId(1), vec!["5:level".into()]).unwrap();
+    simulation.run_for(PERIOD_S);
+    add_fault(&mut simulation, kind, 5, 0.5);
+    simulation.run_for(0.5001);
+    simulation.submit_input(NodeId(5), &[0.0, 1.0]).unwrap();
+    let mut levels = Vec::new();
+    for _ in 0..2000 {
+        simulation.run_for(PERIOD_S / 1000.0);
+        let answer = &simulation.get_agent(NodeId(5)).unwrap().get_answers()[0];
+        levels.extend(answer.counted_input.as_ref().map(|input| input[0]));
+    }
+    levels.dedup();
+    levels
+}
+
+#[test]
+fn an_ignored_reading_does_not_count_after_a_restart() {
+    let levels = list_counted_levels_after_restart(FaultKind::Crash);
+    assert!(!levels.is_empty() && levels.iter().all(|level| (level - 4.0).abs() < 1e-2), "{levels:?}");
+}
+
+#[test]
+fn a_wiped_device_replaces_an_ignored_reading_after_its_first_round() {
+    let levels = list_counted_levels_after_restart(FaultKind::WipeDisk);
+    assert!((levels.last().unwrap() - 4.0).abs() < 1e-2, "{levels:?}");
+}
+
+/// See `journal/bugs/clients/ignored_input_counts_after_restart.md`.
+#[test]
+#[should_panic(expected = "the ignored reading has counted")]
+fn known_issue_the_first_round_of_a_wiped_device_counts_an_ignored_reading() {
+    assert!(
+        !list_counted_levels_after_restart(FaultKind::WipeDisk).contains(&0.0),
+        "the ignored reading has counted"
+    );
 }

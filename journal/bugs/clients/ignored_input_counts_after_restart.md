@@ -1,0 +1,19 @@
+# Partly open: an ignored sensor counted after a restart
+
+Found by a model tester on real agents (`ignored_input_counts_after_restart`).
+
+**Evidence.** The operator ignored a stuck sensor. Its agent restarted before the next reading, which then arrived before that boot's first answer. The binding round counted a moisture of 0, and the device got 4 m³ instead of 2.58 m³. A withdrawal before the restart, or a wiped disk, did the same.
+
+**Cause.** The device itself replaces an ignored reading by the last settled mean, which was only in memory. After a restart it fell back on the stored input, assuming that this was already replaced, and then on the reading.
+
+**Fix.** The state has the mean of each ignored field, from the round that decides the command. Later values share other writes. The fallback on the stored input is gone.
+If a reading arrives while no mean is known, the agent replaces it after its first settled answer, and the input keeps its age.
+
+**What remains.** A wiped disk knows neither the list nor the mean. If a reading arrives before that boot's first round, that one round counts it.
+
+| option | why not |
+| --- | --- |
+| A new disk sends its input only after its first round. | Every wiped device would miss a round with a valid reading, for the sake of the few ignored ones. |
+| The sites replace the value. | That closes it, but a region's table then needs the previous mean, and a ledger must recompute the replacement. It is the fix to try. |
+
+**Tests.** `an_ignored_reading_does_not_count_after_a_restart` and `a_wiped_device_replaces_an_ignored_reading_after_its_first_round` fail without the fix. `known_issue_the_first_round_of_a_wiped_device_counts_an_ignored_reading` shows the rest.
