@@ -194,7 +194,11 @@ impl<R: Reducer<Output = Vec<Ball>>> Reducer for GroupedReducer<R> {
             Some((_, _, error)) => {
                 Err(build_error(Reason::Infeasible, String::from_utf8_lossy(&error).as_ref()))
             }
-            None => Err(build_error(Reason::NoContributors, "no device has an input")),
+            None if context.mesh.get_policy().numerics_version < 3 => {
+                Err(build_error(Reason::NoContributors, "no device has an input"))
+            }
+            // This device has no input either, so the later stages need no value of it.
+            None => Ok(Estimate::from_elements(&[], "certified")),
         }
     }
 

@@ -5,7 +5,10 @@ use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{MEAN, PERIOD_S, SHARE, create_scenario, get_answer, list_ring_links, start_settled_mesh};
+use super::{
+    MEAN, PERIOD_S, SHARE, SHARE_STAGE, create_scenario, get_answer, list_ring_links, start_settled_mesh,
+};
+use crate::support::MEAN_WORKFLOW;
 
 /// Device 12 has only the neighbors 0 and 6.
 #[test]
@@ -99,4 +102,20 @@ fn an_outcome_that_a_paused_agent_reads_cycles_late_is_overdue() {
     simulation.run_until(3.5 * PERIOD_S + 10.0);
     let answer = get_answer(&simulation, 12, MEAN);
     assert_eq!((answer.round > first_round, answer.reason), (true, Some(Reason::RoundOverdue)));
+}
+
+/// Device 5 is the only one of its group, and has no input, as a repeater or a suspended farm has none.
+#[test]
+fn a_device_in_a_group_without_a_contributor_settles_with_the_other_groups() {
+    let mut scenario = create_scenario(6, list_ring_links(6));
+    let workflow = format!("{MEAN_WORKFLOW}group_by = [['first', [0, 1, 2, 3, 4]]]\n{SHARE_STAGE}");
+    scenario.deployment.workflow.stages = nexmoor_plan::parse_workflow(&workflow).unwrap().stages;
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(30.0);
+    simulation.update_agent(NodeId(5), |agent, now| agent.delete_input(now));
+    simulation.run_until(60.0);
+    let [mean, share] = [MEAN, SHARE].map(|stage_index| get_answer(&simulation, 5, stage_index));
+    assert_eq!((mean.reason, share.reason), (None, None));
+    assert_eq!((&mean.value, &mean.groups), (&Some(vec![]), &vec![("first".into(), vec![1.0])]));
+    assert_eq!(share.value, Some(vec![0.0]));
 }
