@@ -126,8 +126,10 @@ impl Project {
 fn the_report_has_each_allotment_with_its_next_reset() {
     let project = Project::with_allotment();
     project.write_caps("caps.csv", &["North,5,20,yearly 04-01 06:00 UTC-08:00,", "South,none,7,never,"]);
-    let report =
-        project.assert_planned("", "South: allotment_farm_south = 7, resets never; new in this plan\n");
+    let report = project.assert_planned(
+        "",
+        "South: allotment_farm_south = 7, resets never; takes no usage from the previous plan\n",
+    );
     let (_, rest) = report
         .split_once("North: allotment_farm_north = 20, resets yearly 04-01 06:00 UTC-08:00, next at ")
         .unwrap();

@@ -4,9 +4,7 @@ use std::time::SystemTime;
 
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::manifest::{
-    OperatorCertificate, SignedManifest, StageSpec, StateHistory, VERSIONS_PER_GENERATION,
-};
+use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key, issue_aggregation_keys};
 use crate::lineage::{build_available_lineage, list_forgotten_devices};
@@ -75,15 +73,6 @@ pub fn rotate_operator_key(
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let times = [unix_time, unix_time + DEFAULT_SCHEDULE_DELAY];
         manifest.workflow.policy.take_over_schedule(&workflow.policy, manifest.version, times);
-    }
-    // The versions of `previous` say nothing about the layout under a manifest of another copy, so each element moves by its key.
-    if !running.is_ancestor && running.manifest.as_ref() != Some(previous) {
-        for spec in &mut manifest.workflow.stages {
-            if let Some(history) = spec.find_state_history() {
-                let history = StateHistory { layout_manifest: manifest.version, ..history };
-                spec.settings.insert(StageSpec::STATE_HISTORY_KEY.into(), history.into());
-            }
-        }
     }
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));

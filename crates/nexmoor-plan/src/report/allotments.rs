@@ -23,7 +23,7 @@ pub struct AllotmentReport {
     pub resets: String,
     /// The Unix time of the next reset, or `None` if there is none.
     pub next_reset_s: Option<u64>,
-    /// Whether the usage begins with its initial value, since the previous plan stores none that this one continues.
+    /// Whether there is a previous plan, and it stores no usage that this allotment continues.
     pub is_new: bool,
 }
 
@@ -69,7 +69,7 @@ impl AllotmentReport {
                     resets: resets.unwrap_or_default().into(),
                     next_reset_s: recurrence
                         .and_then(|resets| find_next_reset_s(&resets, unix_time.as_secs())),
-                    is_new: !continued.contains(parameter),
+                    is_new: previous.is_some() && !continued.contains(parameter),
                 });
             }
         }
@@ -89,6 +89,6 @@ impl fmt::Display for AllotmentReport {
                 humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time_s))
             )?;
         }
-        formatter.write_str(if self.is_new { "; new in this plan" } else { "" })
+        formatter.write_str(if self.is_new { "; takes no usage from the previous plan" } else { "" })
     }
 }

@@ -151,12 +151,26 @@ async fn a_rotation_of_the_operator_key_from_a_backup_resets_a_state_only_with_c
     let (mesh, agents) = start_exhausted_mesh().await;
     mesh.run_checked("plan . --out plan --set balance.state_version=1", 0, "Wrote plan");
     assert_balance(&mesh, &agents, "plan", 2, ALLOTMENT).await;
-    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 1, "balance would begin again");
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 1, "balance does not continue");
     // Without an agent, only the submission can tell.
     mesh.run_checked("rotate-key operator backup --drop-parameters --agent 127.0.0.1:0", 0, "version 100001");
     run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "--accept-loss balance");
     run_at_agent(&mesh, &agents[0], "rotate-key operator backup --accept-loss balance", 0, "version 200001");
     run_at_agent(&mesh, &agents[0], "update-manifest backup", 0, "is stored");
+}
+
+#[tokio::test]
+async fn a_rotation_that_restores_an_allotment_which_a_stolen_key_has_ended_does_not_refill_it() {
+    let (mesh, agents) = start_exhausted_mesh().await;
+    write_allotment(&mesh, "none");
+    mesh.run_checked("plan . --out plan --accept-loss balance", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    mesh.update_manifest("backup", &agents, 100_001).await;
+    agents[0].wait_for_fresh_answer().await;
+    let answer = json!(agents[0].client.get_answer("balance").await.unwrap());
+    assert_eq!(answer["reason"], "state_lost", "{answer}");
 }
 
 #[tokio::test]

@@ -91,10 +91,14 @@ fn list_state_losses(earlier: &Manifest, stage: &StageSpec, later: &Manifest) ->
         // Raising `state_version` is the consent to that.
         return match successor.get_state_version() > history.state_version {
             true => Vec::new(),
-            false => lose_state("would begin again with its initial values"),
+            false => lose_state("does not continue, since the plan has another history for it"),
         };
     }
-    if later_history.layout_manifest <= earlier.version && later_history.layout_hash != history.layout_hash {
+    // An epoch moves each element by its key. Any other switch trusts `layout_manifest`.
+    if later.get_epoch_version() <= earlier.version
+        && later_history.layout_manifest <= earlier.version
+        && later_history.layout_hash != history.layout_hash
+    {
         return lose_state(
             "would go to other devices, since the plan is from an older copy of the plan directory",
         );
