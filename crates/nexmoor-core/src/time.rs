@@ -10,6 +10,11 @@ pub struct Instant(pub u64);
 impl Instant {
     /// The time of an event that is not scheduled.
     pub(crate) const NEVER: Self = Self(u64::MAX);
+
+    /// Returns the time that is `duration` earlier, or the origin.
+    pub(crate) fn saturating_sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)))
+    }
 }
 
 impl Add<Duration> for Instant {

@@ -20,6 +20,7 @@ mod liveness;
 mod outbox;
 mod pacer;
 mod peer;
+mod reserve;
 mod scheduler;
 mod session;
 #[cfg(test)]
@@ -31,12 +32,13 @@ use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-pub use budget::compute_airtime_budget;
+pub use budget::{AdmissionTimes, compute_airtime_budget};
 use handshake::Identity;
 pub use handshake::{LINK_VERSION, derive_link_public_key, is_initiation};
 use pacer::Pacer;
 pub use pacer::estimate_occupancy;
 use peer::Peer;
+pub use reserve::BindingSchedule;
 use scheduler::Scheduler;
 
 use crate::manifest::Radio;
@@ -372,7 +374,22 @@ impl Links {
 
     /// Returns when the airtime budget is whole again, unless more is sent.
     pub fn get_budget_full_time(&self) -> Instant {
-        self.pacer.get_budget_full_time()
+        self.pacer.budget.get_full_time()
+    }
+
+    /// Sets when the binding rounds run. Only they may use the airtime budget's reserve.
+    pub fn set_binding_schedule(&mut self, schedule: BindingSchedule) {
+        self.pacer.budget.reserve.set_schedule(schedule);
+    }
+
+    /// Returns when the airtime budget has room for optional work.
+    pub fn get_admission_times(&self, now: Instant) -> AdmissionTimes {
+        self.pacer.budget.get_admission_times(now)
+    }
+
+    /// Returns the time in which an exhausted airtime budget lets `byte_count` bytes leave, and otherwise zero.
+    pub fn estimate_budget_delay(&self, byte_count: usize) -> Duration {
+        self.pacer.estimate_budget_delay(byte_count)
     }
 
     /// Returns the bytes of the unacknowledged messages that precede background data.

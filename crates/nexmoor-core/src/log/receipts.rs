@@ -38,14 +38,25 @@ impl Receipts {
         (!self.sequences.is_empty() || !self.hints.is_empty()).then_some(self.earliest_time)
     }
 
-    /// Returns the recipients and the reply. The next one waits for `interval`.
-    pub fn take_reply(&mut self, now: Instant, interval: Duration) -> (Vec<NodeId>, RequestBody) {
+    /// Returns the recipients and the reply. The next one waits for `interval`. The leader has no airtime for an extra round
+    /// before `admission_time`.
+    pub fn take_reply(
+        &mut self,
+        now: Instant,
+        interval: Duration,
+        admission_time: Instant,
+    ) -> (Vec<NodeId>, RequestBody) {
         let Self { sequences, hints, .. } =
             core::mem::replace(self, Self { earliest_time: now + interval, ..Self::default() });
         let recipients = sequences.keys().chain(hints.keys()).copied().collect();
+        let pause_s = u8::try_from((admission_time - now).as_secs()).unwrap_or(u8::MAX);
         (
             recipients,
-            RequestBody::Received { sequences: Vec::from_iter(sequences), hints: Vec::from_iter(hints) },
+            RequestBody::Received {
+                sequences: Vec::from_iter(sequences),
+                hints: Vec::from_iter(hints),
+                pause_s,
+            },
         )
     }
 }

@@ -174,8 +174,12 @@ impl Publisher {
     /// the guaranteed share instead.
     fn update_value_release(&mut self, environment: &Environment) {
         let ((sent, airtime), radio) = (self.latest_value, &environment.mesh.get_manifest().radio);
-        let room_time =
-            environment.now + radio.compute_background_delay(airtime, environment.budget_refill_time);
+        let room_time = environment.now
+            + radio.compute_background_delay(
+                airtime,
+                environment.budget_refill_time,
+                environment.admission_times.background_limit,
+            );
         self.value_release =
             room_time.min(sent + radio.compute_background_share_time(airtime)).max(self.release);
     }

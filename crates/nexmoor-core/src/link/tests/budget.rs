@@ -3,6 +3,7 @@
 use std::vec::Vec;
 
 use super::network::{HEADLINE_RADIO, Network};
+use crate::link::BindingSchedule;
 use crate::link::LinkEvent::Unresponsive;
 use crate::link::Priority::{Background, Critical, Normal};
 use crate::manifest::Radio;
@@ -55,6 +56,21 @@ fn background_traffic_gets_an_eighth_of_a_budget_that_other_priorities_use_up() 
     let share = (network.get_messages(2).count() * 1000) as f64
         / (network.nodes[0].sent_bytes - first_sent_bytes) as f64;
     assert!((0.09..0.13).contains(&share), "{share}");
+}
+
+#[test]
+fn saturating_traffic_leaves_the_reserve_to_the_binding_round() {
+    let mut network = Network::connect_nodes(LIMITED_RADIO, 0, &[(0, 1, 0.0), (0, 2, 0.0)]);
+    let next_start = network.now + Duration::from_secs(1200);
+    network.nodes[0].links.set_binding_schedule(BindingSchedule { running_cycle: None, next_start });
+    (0..15).for_each(|key| network.send_message(0, 0, key, Normal, &[0; 60_000]));
+    network.run_for(Duration::from_secs(1199));
+    assert!(network.nodes[0].links.get_link_statistics(0).is_budget_exhausted);
+    (0..15).for_each(|key| network.nodes[0].links.cancel_message(0, key));
+    network.nodes[0].links.set_binding_schedule(BindingSchedule { running_cycle: Some(1), next_start });
+    // The reserve of 270 s holds 40 kB at this duty cycle.
+    network.send_message(0, 1, 0, Critical, &[0; 35_000]);
+    assert!(network.run_until(|network| network.get_messages(2).count() == 1) < Duration::from_secs(4));
 }
 
 #[test]

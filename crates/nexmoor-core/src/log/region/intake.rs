@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use super::context::{Action, Actions, Context};
 use super::triggers::{has_new_input, has_window_reading};
+use crate::environment::Environment;
 use crate::log::chunks::compute_record_capacity;
 use crate::log::find_expired_cycle;
 use crate::log::poll_times::polls_provisional;
@@ -299,9 +300,9 @@ impl Intake {
     pub fn send_receipts(&mut self, context: &Context<'_>, actions: &mut Actions) {
         if self.receipts.find_due_time().is_some_and(|time| actions.poll_deadline(Timer::RecordReceipt, time))
         {
-            let (recipients, body) = self
-                .receipts
-                .take_reply(context.environment.now, context.environment.timing.get_timeout(0) / 2);
+            let Environment { now, timing, admission_times, .. } = context.environment;
+            let (recipients, body) =
+                self.receipts.take_reply(*now, timing.get_timeout(0) / 2, admission_times.extra_round);
             actions.push(Action::SendReceipts(recipients, body));
         }
     }

@@ -202,7 +202,7 @@ impl Triggers {
             _ => context.transit_time.min(mesh.get_policy().deadline / 8),
         };
         let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
-        Some(match () {
+        let time = match () {
             _ if remaining_count == 0 && has_draft => return None,
             // The round may be far off, so the last batches are kept for the final records. A pause in a stream of
             // them, as in a crash loop, may use up one.
@@ -214,6 +214,10 @@ impl Triggers {
             }
             _ if remaining_count == 0 => first,
             _ => first + environment.timing.get_batch_interval() / 4 * (1 << batch_count.saturating_sub(1)),
-        })
+        };
+        // Until the cycle is bound, the batch may be part of the binding round.
+        let is_optional =
+            environment.get_due_cycle().is_none_or(|cycle| context.latest.used_cycles.contains(cycle));
+        Some(if is_optional { time.max(environment.admission_times.extra_round) } else { time })
     }
 }

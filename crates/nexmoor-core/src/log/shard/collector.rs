@@ -44,6 +44,8 @@ pub(super) struct Context<'a> {
     pub times: BatchTimes,
     /// The least time between two receipts.
     pub receipt_interval: Duration,
+    /// When this device's airtime budget has room for an extra round.
+    pub admission_time: Instant,
     /// The round of this device's latest outcome, and when that arrived.
     pub shown_round: (Option<Round>, Instant),
     /// How much longer than planned that outcome may take to the devices, and their records to this one.
@@ -594,7 +596,8 @@ impl ShardCollector {
             Some(time) if time <= now => {
                 // In a burst of records, each reply keeps the leader from receiving.
                 let factor = (1 + self.receipts.count_receipts() / RECEIPT_BURST_COUNT).min(3) as u32;
-                let (recipients, body) = self.receipts.take_reply(now, context.receipt_interval * factor);
+                let (recipients, body) =
+                    self.receipts.take_reply(now, context.receipt_interval * factor, context.admission_time);
                 actions.push(Action::SendReceipts(recipients, body));
             }
             time => actions.extend(time.map(|time| Action::ArmTimer(Timer::RecordReceipt, time))),

@@ -121,6 +121,7 @@ impl ShardMember {
             },
             is_window_reading: &|record| has_window_reading(environment, record),
             receipt_interval: environment.timing.get_timeout(0) / 2,
+            admission_time: environment.admission_times.extra_round,
             shown_round: self.shown_round,
             queueing_allowance: environment.get_queueing_allowance(),
             redelivery_interval: environment.timing.get_round_timeout() / 2,

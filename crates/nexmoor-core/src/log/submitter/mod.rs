@@ -132,6 +132,8 @@ pub(crate) enum Event {
     Poll { leader: NodeId, round: Round, time_s: u64, is_repetition: bool },
     /// A leader has confirmed the latest record.
     Receipt,
+    /// A leader has airtime only for the binding round for this long.
+    Pause(Duration),
     /// A member has begun to lead, and lacks the records that were confirmed before.
     Takeover,
     /// A storing member says that the latest round lacks this device.
@@ -228,6 +230,8 @@ pub(crate) struct Submitter {
     stall: StallDetector,
     /// When the burst of records is whole again.
     budget_end: Instant,
+    /// Until when a newer input gets no record, since the leader could start no round for it.
+    pause_end: Instant,
 }
 
 impl Submitter {
@@ -251,8 +255,9 @@ impl Submitter {
             }
             Event::Receipt => {
                 let Some(latest) = &mut self.latest else { return };
-                self.state =
-                    State::AwaitingDecision { receipt_expiry: Some(context.now + context.round_timeout) };
+                self.state = State::AwaitingDecision {
+                    receipt_expiry: Some(context.now.max(self.pause_end) + context.round_timeout),
+                };
                 let target = context.target.map(|(target, _)| target);
                 latest.insert_holder(target);
                 latest.last_retry_time = None;
@@ -260,11 +265,19 @@ impl Submitter {
                     latest.fallback = target;
                 }
             }
+            Event::Pause(duration) => {
+                // The scheduled round gets the latest input of its window.
+                let CyclePosition { elapsed, window, period, is_in_window, .. } = context.position;
+                let window_end = if is_in_window { window } else { period + window };
+                self.pause_end =
+                    context.now + duration.min(window_end.saturating_sub(elapsed + context.timeout));
+            }
             Event::Missed => {
                 self.is_missed = true;
                 self.latest.iter_mut().for_each(|latest| latest.needs_reply = true);
             }
             Event::Takeover => {
+                self.pause_end = Instant::default();
                 if let State::AwaitingDecision { receipt_expiry: Some(expiry) } = &mut self.state {
                     *expiry = (*expiry).min(context.now + context.timeout / 2);
                 }
@@ -371,7 +384,7 @@ impl Submitter {
         }
     }
 
-    /// Returns when a reading from after the window may be signed. In a shard, it waits for the outcome of the scheduled round,
+    /// Returns when a reading from after the window may be signed. With replicas, it waits for the outcome of the scheduled round,
     /// which needs the airtime. The readings then leave in the order of their submissions, and not in one burst. That of a
     /// restarted device leaves at once, since the round that confirms its boot would otherwise need a successor.
     fn find_release_time(&mut self, context: &Context<'_>) -> Option<Instant> {
@@ -388,7 +401,7 @@ impl Submitter {
         let end = outcome_time.unwrap_or(Instant::NEVER).min(window_end + context.round_timeout / 2);
         let is_new = now < end && self.latest.as_ref().is_some_and(is_superseded);
         let start = self.hold_start.take().or(is_new.then_some(now));
-        let start = start.filter(|_| draft.is_after_window && draft.is_confirmed && context.is_in_shard())?;
+        let start = start.filter(|_| draft.is_after_window && draft.is_confirmed && context.has_replicas)?;
         let time = end + (start - window_end) / 3;
         self.hold_start = (time > now).then_some(start);
         self.hold_start.map(|_| time)
@@ -548,7 +561,7 @@ impl Submitter {
         };
         let (is_answer, budget_time) = (
             self.is_answer_due(context),
-            self.find_budget_time(context).max(release_time.unwrap_or_default()),
+            self.find_budget_time(context).max(release_time.unwrap_or_default()).max(self.pause_end),
         );
         // A new record would displace the original in the queues, or follow it into a further batch.
         let is_repeated = is_answer && !is_outdated && self.repeat_record(context, &mut actions);
@@ -560,8 +573,11 @@ impl Submitter {
         } else if is_outdated {
             actions.push(Action::Arm(Timer::RecordRateLimit, budget_time));
         }
-        let next_turn_time =
-            self.stall.update_wait(context, if self.latest.is_some() { need } else { Need::None });
+        let next_turn_time = self.stall.update_wait(
+            context,
+            if self.latest.is_some() { need } else { Need::None },
+            self.pause_end,
+        );
         actions.extend(next_turn_time.map(|time| Action::Arm(Timer::RecordStall, time)));
         self.deliver_record(context, (is_new, is_answer), &mut actions);
         debug_assert_eq!(self.state == State::Idle, self.latest.is_none());

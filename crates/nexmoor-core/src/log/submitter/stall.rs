@@ -38,8 +38,9 @@ impl StallDetector {
         Some(((now - first_time).as_micros() / length.as_micros()) as usize)
     }
 
-    /// Continues the wait while the latest record serves a `need`, and returns when the next turn begins.
-    pub fn update_wait(&mut self, context: &Context<'_>, need: Need) -> Option<Instant> {
+    /// Continues the wait while the latest record serves a `need`, and returns when the next turn begins. The leader
+    /// has announced that it starts no round before `pause_end`.
+    pub fn update_wait(&mut self, context: &Context<'_>, need: Need, pause_end: Instant) -> Option<Instant> {
         let (now, position, turn_length) = (context.now, context.position, context.round_timeout * 2);
         // No leader can admit a record without the council, so that time is no evidence against the leader.
         let previous = self.wait.take();
@@ -56,6 +57,10 @@ impl StallDetector {
         if self.admitted_cycle.is_some_and(|cycle| cycle + 1 == position.cycle) {
             overdue_time =
                 overdue_time.max(now + (position.window + turn_length).saturating_sub(position.elapsed));
+        }
+        // A leader that feigns a lack of airtime is excused only in a cycle whose binding round it has served.
+        if self.admitted_cycle == Some(position.cycle) {
+            overdue_time = overdue_time.max(pause_end + turn_length);
         }
         self.wait = Some(Wait { start, input_id, overdue_time, turns: (first_turn_time, turn_length) });
         Some(

@@ -6,6 +6,7 @@
 
 mod inbox;
 mod placement;
+mod schedule;
 mod tasks;
 mod unit;
 
@@ -17,6 +18,8 @@ use alloc::vec::Vec;
 
 use self::placement::list_unit_nodes;
 pub(super) use self::placement::{find_host, is_at_computing_site, is_hosted_elsewhere, list_units};
+use self::schedule::IterationSchedule;
+pub(super) use self::schedule::is_abandoned;
 use self::tasks::Tasks;
 pub(super) use self::tasks::list_other_hosts;
 use self::unit::{HostState, RunningPhase, Unit, UnitKey};
@@ -188,7 +191,7 @@ impl Hosting {
     ) {
         let (round, is_binding) = (evaluator.header.round, evaluator.header.binding_cycle.is_some());
         // A site member may be rounds ahead of its own outcome.
-        if !self.state.enter_round(round, is_binding, false) {
+        if !self.state.enter_round(round, is_binding, false) || is_abandoned(runtime, evaluator) {
             return;
         }
         for (stage_index, phase) in evaluator.list_phases() {
@@ -234,7 +237,8 @@ impl Hosting {
                     previous.units.remove(&key).filter(|unit| (unit.round, unit.origin) == (round, origin));
                 let mut unit = running.unwrap_or_else(start_unit);
                 unit.origin = origin;
-                let running = RunningPhase { phase, plan, configuration, region, find_host };
+                let stop_time = IterationSchedule::from_evaluator(&runtime.environment, evaluator).stop_time;
+                let running = RunningPhase { phase, plan, configuration, region, find_host, stop_time };
                 unit.advance_unit(runtime, &mut self.state, &running);
                 if number == node.0
                     && plan.placement.is_per_device()
@@ -282,8 +286,13 @@ impl Hosting {
             let mut unit = previous.units.remove(&key).filter(|_| !is_new).unwrap_or_else(start_unit);
             let (configuration, find_host) =
                 (&runtime.get_configuration(), &|unit| held.find_host(&mesh, unit));
-            let running =
-                RunningPhase { phase, plan, configuration, region: mesh.get_shard_region(*shard), find_host };
+            // A task does not state when its inputs were fixed.
+            let start =
+                runtime.environment.get_mesh_time().saturating_sub(runtime.environment.now - unit.start);
+            let stop_time =
+                IterationSchedule::new(&runtime.environment, held.task.binding_cycle, start).stop_time;
+            let region = mesh.get_shard_region(*shard);
+            let running = RunningPhase { phase, plan, configuration, region, find_host, stop_time };
             unit.advance_unit(runtime, &mut self.state, &running);
             self.hosted.units.insert(key, unit);
         }

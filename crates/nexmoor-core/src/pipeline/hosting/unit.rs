@@ -16,7 +16,8 @@ use crate::manifest::Configuration;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::stage::{
-    Context, Iteration, IterationPlan, Member, Payload, Placement, Sample, StageError, sanitize_result,
+    Context, Iteration, IterationPlan, Member, Payload, Placement, Publication, Sample, StageError,
+    sanitize_result,
 };
 use crate::time::Duration;
 use crate::timer::Timer;
@@ -26,8 +27,25 @@ use crate::{Instant, NodeId, Round, Version, ZoneId};
 
 /// The answer shows a new iterate after this many hop times, or after an eighth of the iteration's age if that is longer.
 const ESTIMATE_INTERVAL_HOPS: u32 = 32;
-/// An iteration stops once the airtime budget lacks this much refill time. The rounds may use 810 s.
-const MAX_BUDGET_REFILL_TIME: Duration = Duration::from_secs(540);
+/// The bytes of an iterate's header, and of the link layer's part of its frame and of that frame's acknowledgment.
+const ITERATE_OVERHEAD_BYTES: usize = 64;
+
+/// Returns the pause after an update of a single device's unit. Every device sends to every neighbor, so a faster pace than
+/// the medium carries only makes frames collide, those of the phases too.
+fn compute_update_interval(
+    environment: &Environment,
+    publications: &[Publication],
+    peer_count: usize,
+) -> Duration {
+    let radio = environment.mesh.get_manifest().radio;
+    let count_bytes = |publication: &Publication| {
+        let Payload { reals, bytes } = &publication.value;
+        let overhead_bytes = ITERATE_OVERHEAD_BYTES + 2 * usize::from(radio.frame_overhead_bytes);
+        (size_of_val(&reals[..]) + bytes.len() + overhead_bytes) * publication.peer.map_or(peer_count, |_| 1)
+    };
+    let send_time = radio.estimate_relay_time(publications.iter().map(count_bytes).sum::<usize>() as u32);
+    environment.timing.get_hop_time(1).max(send_time * if environment.is_congested() { 2 } else { 1 })
+}
 
 /// What the units of one device share.
 #[derive(Default)]
@@ -64,6 +82,8 @@ pub(super) struct RunningPhase<'a> {
     /// The region that checks the unit's commit.
     pub region: ZoneId,
     pub find_host: &'a dyn Fn(u32) -> Option<NodeId>,
+    /// The mesh time at which the iteration stops.
+    pub stop_time: Duration,
 }
 
 /// A unit's commit in the running phase.
@@ -138,8 +158,9 @@ pub(super) struct Unit {
     published: BTreeMap<Option<u32>, Payload>,
     pub next_update: Instant,
     is_update_pending: bool,
+    is_stopped: bool,
     seen_serial: u64,
-    start: Instant,
+    pub start: Instant,
     /// The latest sample of the unit's answer.
     pub estimate: Option<Vec<f64>>,
     next_estimate: Instant,
@@ -166,6 +187,7 @@ impl Unit {
             published: BTreeMap::new(),
             next_update: Instant(0),
             is_update_pending: true,
+            is_stopped: false,
             seen_serial: 0,
             start,
             estimate: None,
@@ -203,6 +225,18 @@ impl Unit {
     fn has_restarted(&self, host: &HostState, plan: &IterationPlan) -> bool {
         self.round < host.first_own_round
             || (self.round == host.first_own_round && !plan.placement.is_per_device())
+    }
+
+    /// Stops the iteration at the mesh time `stop_time`, or once its part of the airtime budget is used.
+    fn poll_stop(&mut self, environment: &mut Environment, stop_time: Duration) {
+        let deadline = environment.now + stop_time.saturating_sub(environment.get_mesh_time());
+        if !self.is_stopped
+            && (environment.admission_times.iteration > environment.now
+                || environment.poll_deadline(Timer::UnitCommit, deadline))
+        {
+            (self.is_stopped, self.is_update_pending) = (true, true);
+            self.iteration.iter_mut().for_each(|iteration| iteration.stop_iterating());
+        }
     }
 
     /// Runs one update if it is due, and returns whether the iteration has converged.
@@ -243,16 +277,16 @@ impl Unit {
             })
             .collect();
         let Ok(iteration) = &mut self.iteration else { return false };
-        if environment.budget_refill_time > MAX_BUDGET_REFILL_TIME {
-            iteration.stop_iterating();
-        }
         let update = sanitize_result(iteration.update(&phase.query, &samples), |update| {
             update.publications.iter().all(|publication| publication.value.is_valid())
         });
         let Ok(update) = update.map_err(|error| self.iteration = Err(error)) else { return false };
         (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), inbox.serial);
         self.is_estimate_stale = true;
-        if self.is_update_pending || plan.placement.is_per_device() {
+        if plan.placement.is_per_device() {
+            self.next_update = environment.now
+                + compute_update_interval(environment, &update.publications, self.peers.len());
+        } else if self.is_update_pending {
             self.next_update = environment.now + environment.timing.get_hop_time(1);
         }
         if self.is_update_pending {
@@ -366,6 +400,7 @@ impl Unit {
         if self.phase != running.phase.id {
             self.start_phase(&runtime.environment, running);
         }
+        self.poll_stop(&mut runtime.environment, running.stop_time);
         let is_converged = self.update_iteration(runtime, host, running);
         self.send_values(runtime, host, running.plan);
         // An iteration without updates waits for a unit that has failed, and only a check moves that unit.

@@ -113,6 +113,8 @@ pub(super) struct Scheduler {
     retry: Retry,
     /// When the budget is whole again.
     budget_end: Instant,
+    /// When the radio's airtime budget has room for a round beside the reserve of the binding ones.
+    admission_time: Instant,
     /// The rounds in a row that have started beyond the budget.
     overdraft_count: u32,
     /// Until when the latest decision is being sent to the members, which is most of the airtime of a short round.
@@ -165,7 +167,7 @@ impl Scheduler {
 
     /// Returns whether a background round has to wait for the budget. A planned one has been admitted.
     pub fn is_budget_spent(&self, now: Instant) -> bool {
-        self.get_plan().is_none() && self.budget_end > now + BACKGROUND_SHARE
+        self.get_plan().is_none() && (self.budget_end > now + BACKGROUND_SHARE || self.admission_time > now)
     }
 
     /// Returns whether the full poll that follows a round with missing devices is due.
@@ -191,8 +193,8 @@ impl Scheduler {
         let is_in_window = environment.get_cycle_position().is_in_window;
         let has_time = (is_in_window && demand.is_urgent && environment.has_spare_time())
             || ((!is_in_window || demand.is_carried_over) && environment.fits_before_scheduled_round());
-        let is_admitted = has_time
-            && environment.poll_deadline(Timer::RoundAdmission, budget_time.min(quiet_end).max(earliest));
+        let start = budget_time.min(quiet_end).max(earliest).max(self.admission_time);
+        let is_admitted = has_time && environment.poll_deadline(Timer::RoundAdmission, start);
         if is_admitted {
             self.overdraft_count = if budget_time > environment.now { self.overdraft_count + 1 } else { 0 };
         }
@@ -217,6 +219,8 @@ impl Scheduler {
         }
         let unused_cycle = bindable_cycle.filter(|cycle| !context.previous.used_cycles.contains(*cycle));
         let due_cycle = unused_cycle.and(environment.poll_due_cycle());
+        // A round that can bind the cycle may use the reserve.
+        self.admission_time = due_cycle.map_or(environment.admission_times.extra_round, |_| now);
         let is_scheduled = unused_cycle.is_some()
             && unused_cycle != self.attempted_cycle
             && environment.poll_scheduled_lead();

@@ -1,5 +1,6 @@
 //! Scripted faults against the contract. See `journal/decisions/defences.md`. Every input starts at 1.
 
+mod airtime;
 mod cell_results;
 mod center;
 mod certificates;

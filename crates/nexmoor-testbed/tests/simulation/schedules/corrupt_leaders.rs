@@ -215,7 +215,7 @@ fn false_hints_keep_no_device_out_of_the_log() {
         };
         let boot = fixture.find_latest(select).filter(|_| index % 2 == 0).unwrap_or(Boot([index; 6]));
         let hints = vec![(device, RecordVersion { boot, sequence: u32::MAX })];
-        fixture.send_request(RequestBody::Received { sequences: Vec::new(), hints });
+        fixture.send_request(RequestBody::Received { sequences: Vec::new(), hints, pause_s: 0 });
     });
 }
 

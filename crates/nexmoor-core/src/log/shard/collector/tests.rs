@@ -69,6 +69,7 @@ impl Fixture {
                 flush_time: Instant(160 * SECOND_US),
             },
             receipt_interval: Duration::from_secs(2),
+            admission_time: Instant(0),
             shown_round: match time_s {
                 ..90 => (Some(Round(7)), Instant(0)),
                 _ => (Some(self.outcome_round), Instant(90 * SECOND_US)),
