@@ -139,3 +139,5 @@ def test_a_suspension_list_replaces_the_decided_one(mesh):
         assert agent.get_status().suspended == devices
     with pytest.raises(ValueError, match="no device named"):
         agent.set_suspension(["no such device"], mesh.operator_key_path)
+    with pytest.raises(TypeError, match="expected a list"):
+        agent.set_suspension("12", mesh.operator_key_path)

@@ -106,7 +106,7 @@ def test_labels_that_spell_the_nodes_differently_are_refused(nodes, index):
         )
 
 
-@pytest.mark.parametrize("name", ["wells.csv", "workflow.toml"])
+@pytest.mark.parametrize("name", ["caps.csv", "wells.csv", "workflow.toml"])
 def test_a_file_of_another_deployment_that_plan_would_read_is_refused(tmp_path, name):
     deployment = Deployment.from_irrigation(networkx.path_graph(4), numpy.identity(4), VALUES)
     for _ in range(2):

@@ -114,3 +114,10 @@ def test_simulate_refuses_a_period_in_the_settings(irrigation):
     )
     with pytest.raises(nexmoor.CommandError, match="period cannot be overridden"):
         nexmoor.simulate(deployment, irrigation.inputs, {"quota_m3": 100})
+
+
+def test_a_standby_edge_becomes_a_standby_link(irrigation):
+    irrigation.graph.remove_edges_from(list(irrigation.graph.edges((0, 0))))
+    irrigation.graph.add_edge((0, 0), (0, 1), standby=True)
+    with pytest.raises(nexmoor.CommandError, match="that is not standby"):
+        irrigation.start_mesh()

@@ -60,10 +60,11 @@ class ChangingAgent:
     """Replies like an agent whose neighbors are all devices of a fleet that the test changes."""
 
     def __init__(self, devices):
-        self.devices = devices
+        self.devices, self.manifest_version, self.silent_devices = devices, 1, []
 
     def get_status(self):
-        return SimpleNamespace(neighbors=[SimpleNamespace(device=device) for device in self.devices])
+        neighbors = [SimpleNamespace(device=device) for device in self.devices]
+        return SimpleNamespace(neighbors=neighbors, manifest_version=self.manifest_version)
 
     def list_tags(self):
         return ["level"]
@@ -74,7 +75,7 @@ class ChangingAgent:
     def read_value(self, peer, tag, timeout_s):
         if peer not in self.devices:
             raise nexmoor.RefusedError(f"the mesh has no device named {peer}", 404, "unknown_device", None)
-        return PeerDelivery()
+        return None if peer in self.silent_devices else PeerDelivery()
 
 
 @dataclass
@@ -93,6 +94,17 @@ def test_a_rule_follows_a_fleet_change(peers, expected):
     assert [next(rule), next(rule)] == [[], ["kept", "retired"]]
     agent.devices = ["kept", "added"]
     assert next(rule) == expected
+
+
+@pytest.mark.parametrize("peers", [None, ["kept", "replaced"]])
+def test_a_rule_drops_the_value_of_a_replaced_device(peers):
+    agent = ChangingAgent(["kept", "replaced"])
+    rule = nexmoor.iterate_update_rule(
+        agent, "level", [], lambda _, deliveries: sorted(deliveries), peers=peers, interval_s=0
+    )
+    assert [next(rule), next(rule)] == [[], ["kept", "replaced"]]
+    agent.manifest_version, agent.silent_devices = 2, ["replaced"]
+    assert next(rule) == ["kept"]
 
 
 def test_a_rule_refuses_a_peer_that_the_mesh_never_had():

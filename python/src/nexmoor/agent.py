@@ -140,6 +140,8 @@ class Agent:
 
         An item `DEVICE:FIELD` ignores only that input: the device submits the mean in place of its readings.
         """
+        if isinstance(devices, str):
+            raise TypeError(f"devices is the string {devices!r}; expected a list of names")
         names = list(devices)
         known_names = {
             str(device["name"]) for device in self._transport.request_json("GET", "/v1/mesh")["devices"]

@@ -13,11 +13,11 @@ from typing import TYPE_CHECKING, Any, Self
 if TYPE_CHECKING:
     import networkx
 
-LINK_COLUMNS = ("loss", "delay_ms")
+LINK_COLUMNS = ("loss", "delay_ms", "standby")
 NodeValues = Iterable[float] | Mapping[Any, float]
 
-IMPLICIT_FILE_NAMES = ("wells.csv", "workflow.toml")
-"""The files that replace a deployment's order of rows or its workflow, if `nexmoor plan` finds them."""
+IMPLICIT_FILE_NAMES = ("caps.csv", "wells.csv", "workflow.toml")
+"""The files that change a deployment's caps, its order of rows or its workflow, if `nexmoor plan` finds them."""
 OVERRIDES_HEADER = b"\n[overrides]\n"
 
 
@@ -163,7 +163,7 @@ class Deployment:
     unless the array is a pandas object whose labels are the nodes.
 
     `str(node)` is a device's name. Node attributes become columns of nodes.csv, such as `x_m` or `capacity_m3`.
-    The edge attributes `loss` and `delay_ms` describe links. `settings` override keys of the workflow.
+    The edge attributes `loss`, `delay_ms` and `standby` describe links. `settings` override keys of the workflow.
     """
 
     graph: "networkx.Graph[Any]"
@@ -220,7 +220,7 @@ class Deployment:
     def write_directory(self, directory: str | Path, addresses: Mapping[Hashable, str] | None = None) -> None:
         """Writes the input files of `nexmoor plan`. `addresses` replaces the nodes' `address` attributes.
 
-        Raises FileExistsError if `directory` has a wells.csv or workflow.toml that this deployment would not replace.
+        Raises FileExistsError if `directory` has one of `IMPLICIT_FILE_NAMES` that this deployment would not replace.
         """
         files, needs_overrides = dict(self.files), bool(self.settings)
         for path in Path(directory).glob("*"):

@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from typing import TypeVar
 
 from .agent import Agent
-from .documents import Delivery, DeviceName
+from .documents import Delivery, DeviceName, Status
 from .errors import NexmoorError, RefusedError
 from .transport import encode_value
 
@@ -30,8 +30,8 @@ def convert_delivery(delivery: Delivery, own_value: object) -> Delivery:
     return delivery
 
 
-def list_neighbors(agent: Agent) -> list[DeviceName]:
-    return [neighbor.device for neighbor in agent.get_status().neighbors]
+def list_neighbors(status: Status) -> list[DeviceName]:
+    return [neighbor.device for neighbor in status.neighbors]
 
 
 @contextmanager
@@ -66,12 +66,13 @@ def iterate_update_rule(
     """Publishes and yields `initial_value`, and then each result of `update(value, newest_peer_values)`.
 
     No step waits for a peer: the mapping lacks those that have not been heard, and may repeat a delivery.
-    `peers` defaults to the current radio neighbors, and a retired one is dropped. `interval_s` is the pause
-    between steps.
+    `peers` defaults to the current radio neighbors, and the value of a retired or replaced one is dropped.
+    `interval_s` is the pause between steps.
     If `initial_value` is a NumPy array, so is each list that a peer publishes.
     """
     follows_neighbors = peers is None
-    peers = list_neighbors(agent) if peers is None else list(peers)
+    status = agent.get_status()
+    peers = list_neighbors(status) if peers is None else list(peers)
     may_be_retired = follows_neighbors
     value = initial_value
     # Each delivery, with the monotonic time before its request.
@@ -86,8 +87,9 @@ def iterate_update_rule(
                 published_content = content
             yield value
             time.sleep(interval_s)
+            previous_version, status = status.manifest_version, agent.get_status()
             if follows_neighbors:
-                peers[:] = list_neighbors(agent)
+                peers[:] = list_neighbors(status)
                 received = {peer: entry for peer, entry in received.items() if peer in peers}
             for peer in peers:
                 request_s = time.monotonic()
@@ -98,6 +100,9 @@ def iterate_update_rule(
                         raise
                     received.pop(peer, None)
                     continue
+                # The agent drops the value of a device that a fleet change has replaced.
+                if not delivery and status.manifest_version != previous_version:
+                    received.pop(peer, None)
                 if delivery and (peer not in received or delivery.version >= received[peer][0].version):
                     received[peer] = convert_delivery(delivery, initial_value), request_s
             now_s, may_be_retired = time.monotonic(), True
