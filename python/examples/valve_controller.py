@@ -2,7 +2,7 @@
 
 Each cycle it submits a reading, claims its allocation, delivers it, and reports the metered volume, which the ledger
 bills. The agent grants a cycle only once, so no restart, second run or wrong clock delivers a grant twice.
-The valve closes early at the cycle's end, when the agent fails, and when the controller exits.
+The valve closes early at the cycle's end, when the agent has failed for 10 s, and when the controller exits.
 
 Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3-per-hour RATE] [--outage-after-s SECONDS]
 """
@@ -27,6 +27,8 @@ import nexmoor
 DEMAND_SETTINGS = {"priority": 1.0, "min_m3": 0.0, "max_m3": 4.0}
 REQUEST_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.5
+# A restart of the agent, as for an upgrade, ends no delivery.
+AGENT_FAILURE_TIMEOUT_S = 10.0
 MAX_REPORT_AGE_S = 300 * 86400.0
 # Outage water flows in this last part of a cycle, since the binding round may come until then.
 OUTAGE_FRACTION = 0.25
@@ -98,6 +100,7 @@ class Report(NamedTuple):
     cycle: int | None
     """The cycle of the grant, or None for outage water."""
     boot_s: float
+    """When the valve opened. It may close after the end of its cycle."""
 
 
 class ReportQueue:
@@ -111,16 +114,22 @@ class ReportQueue:
                 # Any other age results from a clock that was not set.
                 age_s = time.time() - unix_s
                 boot_s = read_boot_clock() - (age_s if 0 < age_s < MAX_REPORT_AGE_S else 0.0)
+                if not math.isfinite(volume_m3):
+                    raise ValueError(f"the volume is {volume_m3}")
                 self.reports[path.stem] = Report(float(volume_m3), cycle, boot_s)
             except (OSError, TypeError, ValueError) as error:
                 logger.warning("the report %s cannot be read, so its water is not billed: %s", path, error)
 
-    def add_report(self, claim_id: str, volume_m3: float, cycle: int | None) -> None:
-        self.reports[claim_id] = Report(volume_m3, cycle, read_boot_clock())
+    def add_report(self, claim_id: str, volume_m3: float, cycle: int | None, age_s: float = 0.0) -> None:
+        """`age_s` is the time since the valve opened."""
+        if not math.isfinite(volume_m3):
+            logger.error("the meter shows %s m3 in cycle %s, so that water is not billed", volume_m3, cycle)
+            return
+        self.reports[claim_id] = Report(volume_m3, cycle, read_boot_clock() - age_s)
         try:
             self.directory.mkdir(exist_ok=True)
             with (self.directory / f"{claim_id}.json").open("w") as file:
-                json.dump([volume_m3, cycle, time.time()], file)
+                json.dump([volume_m3, cycle, time.time() - age_s], file)
                 file.flush()
                 os.fsync(file)
         except OSError as error:
@@ -185,21 +194,33 @@ class Controller:
             self.agent.delete_input(timeout_s=0)
         return False
 
+    def check_agent(self, reply_s: float) -> float:
+        """Returns the boot time of the agent's latest reply after `reply_s`. Raises NexmoorError if it has failed."""
+        try:
+            self.agent.get_status()
+        except nexmoor.NexmoorError:
+            if read_boot_clock() - reply_s >= AGENT_FAILURE_TIMEOUT_S:
+                raise
+            return reply_s
+        return read_boot_clock()
+
     def deliver_water(self, claim_id: str, volume_m3: float, end_boot_s: float, cycle: int | None) -> None:
         """Delivers up to `volume_m3` until `end_boot_s`, and reports it. `cycle` is None for outage water."""
+        start_s = reply_s = read_boot_clock()
         try:
             if volume_m3 > 0 and (duration_s := end_boot_s - read_boot_clock()) > 0:
                 self.device.open_valve(volume_m3, duration_s)
                 while self.device.is_valve_open() and (duration_s := end_boot_s - read_boot_clock()) > 0:
                     time.sleep(min(duration_s, POLL_INTERVAL_S))
                     if cycle is not None:
-                        self.agent.get_status()
+                        reply_s = self.check_agent(reply_s)
             else:
                 volume_m3 = 0.0
         except nexmoor.NexmoorError as error:
             logger.warning("the agent failed, so the valve closes early: %s", error)
         finally:
-            self.queue.add_report(claim_id, self.device.close_valve() if volume_m3 > 0 else 0.0, cycle)
+            metered_m3 = self.device.close_valve() if volume_m3 > 0 else 0.0
+            self.queue.add_report(claim_id, metered_m3, cycle, read_boot_clock() - start_s)
             with contextlib.suppress(nexmoor.NexmoorError):
                 self.queue.send_reports(self.agent)
 

@@ -138,7 +138,29 @@ def test_a_run_with_another_state_directory_causes_no_second_delivery(site, tmp_
 def test_a_failure_of_the_agent_ends_a_delivery(site):
     site.flow_m3_per_s = 0.02
     site.run_until(100_190, (100_130, {"is_agent_down": True}), (100_180, {"is_agent_down": False}))
-    assert_billed_deliveries(site, [(1001, pytest.approx(0.2, abs=0.03))])
+    assert_billed_deliveries(site, [(1001, pytest.approx(0.4, abs=0.03))])
+
+
+def test_a_restart_of_the_agent_ends_no_delivery(site):
+    site.flow_m3_per_s = 0.02
+    site.run_until(100_190, (100_130, {"is_agent_down": True}), (100_135, {"is_agent_down": False}))
+    assert_billed_deliveries(site, [(1001, 1.0)])
+
+
+def test_outage_water_that_flows_until_the_end_of_its_cycle_is_billed_there_and_goes_on(site):
+    site.has_rounds, site.flow_m3_per_s = False, 0.04
+    site.run_until(100_610, outage_m3=2.0)
+    assert [cycle for cycle, _ in site.deliveries] == [1002, 1003, 1004, 1005]
+    assert site.list_billed_volumes() == site.deliveries
+
+
+def test_a_meter_without_a_number_is_not_reported_and_ends_no_later_run(site):
+    site.report_directory.mkdir()
+    (site.report_directory / "earlier.json").write_text("[NaN, 1000, 0]")
+    close_valve = site.close_valve
+    site.close_valve = lambda: close_valve() * (float("nan") if site.true_s < 100_200 else 1)
+    site.run_until(100_290)
+    assert list(site.reports.values()) == [(1002, 1.0)]
 
 
 def test_the_end_of_the_cycle_ends_a_delivery(site):
