@@ -1,32 +1,28 @@
 //! The archive's files in the data directory, which one thread reads and writes, so that no round waits for them.
 //!
-//! `archive.log` is appended to. It replaces `archive.old` once it alone holds all that the agent keeps, which bounds
-//! both. `archive.manifest.N` holds a manifest that the agent keeps, or one of the latest [`MAX_MANIFEST_COUNT`].
+//! `archive.log`, `reports.log` and `history.log` are appended to. Each replaces its `.old` once it alone holds all that
+//! the agent keeps, which bounds both. `archive.manifest.N` holds a manifest that the agent keeps, or one of the latest [`MAX_MANIFEST_COUNT`].
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use nexmoor_core::Agent;
-use nexmoor_core::archive::{
-    ArchiveWrite, MAX_ARCHIVE_BYTES, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive,
-};
+use nexmoor_core::archive::{ArchiveWrite, LogKind, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, SignedManifest};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
+use crate::types::Problem;
+
 const MANIFEST_PREFIX: &str = "archive.manifest.";
-const LOG_NAME: &str = "archive.log";
-const OLD_LOG_NAME: &str = "archive.old";
-/// A log holds provisional parts beside the final ones.
-const MAX_LOG_BYTES: usize = 2 * MAX_ARCHIVE_BYTES;
 /// The free space that a write must leave, so that the state's slots can still grow to their limit.
 const RESERVED_BYTES: u64 = 7 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,10 +30,26 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 struct ArchiveFiles {
     directory: PathBuf,
     recovery_key: PublicKey,
-    /// The start of the agent, or the latest replacement of the old log.
+    /// The start of the agent, or the latest replacement of the old log of the rounds.
     rotation_time: Instant,
     /// The agent keeps no manifest below this version.
     min_version: Arc<AtomicU32>,
+    /// Whether the latest write has failed.
+    has_failed: Arc<AtomicBool>,
+}
+
+/// Returns the names of the old and the current file of a log.
+fn get_log_names(kind: LogKind) -> [&'static str; 2] {
+    match kind {
+        LogKind::Rounds => ["archive.old", "archive.log"],
+        LogKind::Reports => ["reports.old", "reports.log"],
+        LogKind::History => ["history.old", "history.log"],
+    }
+}
+
+/// Returns the size at which a file replaces the old one. That of the rounds holds provisional parts beside the final ones.
+fn get_max_log_bytes(kind: LogKind) -> usize {
+    kind.get_needed_bytes() * if kind == LogKind::Rounds { 2 } else { 1 }
 }
 
 fn format_manifest_name(index: usize) -> String {
@@ -58,7 +70,13 @@ pub(crate) fn read_archived_manifest(
 
 impl ArchiveFiles {
     fn new(directory: PathBuf, recovery_key: PublicKey) -> Self {
-        Self { directory, recovery_key, rotation_time: Instant::now(), min_version: Arc::default() }
+        Self {
+            directory,
+            recovery_key,
+            rotation_time: Instant::now(),
+            min_version: Arc::default(),
+            has_failed: Arc::default(),
+        }
     }
 
     /// Returns the first `max_bytes` of the file `name`, as far as they can be read.
@@ -85,7 +103,9 @@ impl ArchiveFiles {
     fn read_archive(&self) -> StoredArchive {
         let read_manifest = |index| self.read_manifest(index);
         StoredArchive {
-            log: [OLD_LOG_NAME, LOG_NAME].map(|name| self.read_file(name, 2 * MAX_LOG_BYTES)).concat(),
+            logs: LogKind::ALL.map(|kind| {
+                get_log_names(kind).map(|name| self.read_file(name, 2 * get_max_log_bytes(kind))).concat()
+            }),
             manifests: self
                 .list_manifest_indexes()
                 .into_iter()
@@ -116,16 +136,20 @@ impl ArchiveFiles {
 
     fn perform_write(&mut self, write: &ArchiveWrite) -> io::Result<()> {
         match write {
-            ArchiveWrite::Log(bytes) => {
-                let path = self.directory.join(LOG_NAME);
+            ArchiveWrite::Log(kind, bytes) => {
+                let ([old_name, name], has_rounds) = (get_log_names(*kind), *kind == LogKind::Rounds);
+                let path = self.directory.join(name);
                 let is_complete = |log: fs::Metadata| {
-                    log.len() >= MAX_LOG_BYTES as u64 || self.rotation_time.elapsed() >= RETENTION_TIME
+                    log.len() >= get_max_log_bytes(*kind) as u64
+                        || (has_rounds && self.rotation_time.elapsed() >= RETENTION_TIME)
                 };
                 if fs::metadata(&path).is_ok_and(is_complete) {
-                    fs::rename(path, self.directory.join(OLD_LOG_NAME))?;
-                    self.rotation_time = Instant::now();
+                    fs::rename(path, self.directory.join(old_name))?;
+                    if has_rounds {
+                        self.rotation_time = Instant::now();
+                    }
                 }
-                self.write_file(LOG_NAME, OpenOptions::new().append(true), bytes)
+                self.write_file(name, OpenOptions::new().append(true), bytes)
             }
             ArchiveWrite::Manifest(manifest) => {
                 let mut indexes = self.list_manifest_indexes()?;
@@ -156,14 +180,14 @@ impl ArchiveFiles {
         results: &mpsc::UnboundedSender<Option<StoredArchive>>,
     ) {
         let _ = results.send(Some(self.read_archive()));
-        let (mut has_failed, mut unsaved_manifest) = (false, None);
+        let mut unsaved_manifest = None;
         while let Some(write) = writes.blocking_recv() {
             let mut result = Ok(());
             if matches!(write, ArchiveWrite::Manifest(_)) {
                 unsaved_manifest = Some(write);
             } else {
                 while let Err(error) = self.perform_write(&write) {
-                    report_result(&mut has_failed, Err(error));
+                    report_result(&self.has_failed, Err(error));
                     if writes.is_closed() {
                         return;
                     }
@@ -174,17 +198,17 @@ impl ArchiveFiles {
                 result = self.perform_write(&write);
                 unsaved_manifest = result.is_err().then_some(write);
             }
-            report_result(&mut has_failed, result);
+            report_result(&self.has_failed, result);
             let _ = results.send(None);
         }
     }
 }
 
 /// Logs the first of consecutive failures, and the success that follows them.
-fn report_result(has_failed: &mut bool, result: io::Result<()>) {
-    match (std::mem::replace(has_failed, result.is_err()), result) {
+fn report_result(has_failed: &AtomicBool, result: io::Result<()>) {
+    match (has_failed.swap(result.is_err(), Ordering::Relaxed), result) {
         (false, Err(cause)) => {
-            warn!(%cause, "the archive cannot be written, so a restart may lose cycles that no recorder has fetched")
+            warn!(%cause, "the archive cannot be written, so a restart may lose cycles and delivery reports that no recorder has fetched")
         }
         (true, Ok(())) => info!("the archive is writable again"),
         _ => {}
@@ -198,6 +222,7 @@ pub(crate) struct ArchiveWriter {
     results: mpsc::UnboundedReceiver<Option<StoredArchive>>,
     is_busy: bool,
     min_version: Arc<AtomicU32>,
+    has_failed: Arc<AtomicBool>,
     thread: thread::Thread,
 }
 
@@ -207,10 +232,22 @@ impl ArchiveWriter {
         let ((writes, write_receiver), (result_sender, results)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let files = ArchiveFiles::new(directory, recovery_key);
-        let min_version = files.min_version.clone();
+        let (min_version, has_failed) = (files.min_version.clone(), files.has_failed.clone());
         let run_thread = move || files.run_thread(write_receiver, &result_sender);
         let thread = thread::Builder::new().name("archive".into()).spawn(run_thread)?.thread().clone();
-        Ok(Self { writes, results, is_busy: true, min_version, thread })
+        Ok(Self { writes, results, is_busy: true, min_version, has_failed, thread })
+    }
+
+    /// Returns the problem for the agent's status while writes fail.
+    pub fn find_problem(&self) -> Option<Problem> {
+        self.has_failed.load(Ordering::Relaxed).then(|| Problem {
+            code: "archive_unwritable".into(),
+            neighbor: None,
+            explanation: "The archive files cannot be written, so a restart may lose cycles and delivery reports that no \
+                          recorder has fetched."
+                .into(),
+            remedy: "Free disk space, or make the data directory writable. The agent's log has the cause.".into(),
+        })
     }
 
     /// Returns the stored archive once that has been read, and notes the end of a write.
@@ -251,16 +288,19 @@ mod tests {
     #[test]
     fn the_logs_stay_bounded_and_keep_the_latest_bytes() {
         let directory = tempfile::tempdir().unwrap();
-        let mut files = ArchiveFiles {
-            directory: directory.path().into(),
-            recovery_key: [0; 32],
-            rotation_time: Instant::now(),
-            min_version: Arc::default(),
-        };
+        let mut files = ArchiveFiles::new(directory.path().into(), [0; 32]);
         for index in 0..10 {
-            files.perform_write(&ArchiveWrite::Log(vec![index; MAX_LOG_BYTES / 2])).unwrap();
+            for kind in LogKind::ALL {
+                files
+                    .perform_write(&ArchiveWrite::Log(kind, vec![index; get_max_log_bytes(kind) / 2]))
+                    .unwrap();
+            }
         }
-        let log = files.read_archive().log;
-        assert_eq!(Vec::from_iter(log.chunks(MAX_LOG_BYTES / 2).map(|chunk| chunk[0])), [6, 7, 8, 9]);
+        for (kind, log) in LogKind::ALL.into_iter().zip(files.read_archive().logs) {
+            assert_eq!(
+                Vec::from_iter(log.chunks(get_max_log_bytes(kind) / 2).map(|chunk| chunk[0])),
+                [6, 7, 8, 9]
+            );
+        }
     }
 }

@@ -77,7 +77,7 @@ pub(crate) struct Driver {
     pub hooks: Box<dyn Hooks>,
     problem_monitor: ProblemMonitor,
     writer: Writer,
-    archive_writer: ArchiveWriter,
+    pub archive_writer: ArchiveWriter,
     /// [`read_boot_time`] at `Instant(0)`.
     origin: Duration,
     /// The Unix time at `origin`, as the state machine last learned it.

@@ -245,6 +245,8 @@ pub enum Timer {
     DeliveryReportRateLimit,
     /// This device's turn to send its delivery report begins.
     DeliveryReportDelay,
+    /// A collector closes its batch of delivery reports.
+    DeliveryBatch,
     /// A replica may hand over its delivery reports.
     DeliveryHandover,
     /// A replica may write the reports that it has gathered.

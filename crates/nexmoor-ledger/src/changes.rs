@@ -78,8 +78,13 @@ impl Ledger {
         };
         let (mut changes, mut change_count) = (VolumeChanges::default(), 0);
         for next in self.select_cursors("number > ? ORDER BY number LIMIT 4096", last_number)? {
-            for number in self.list_recovering_reports(next.number)?.into_iter().chain([next.number]) {
-                let stored = self.read_report(number)?;
+            let mut reports = vec![self.read_report(next.number)?];
+            if reports[0].format1.is_some() {
+                for number in self.list_recovering_reports(next.number)? {
+                    reports.push(self.read_report(number)?);
+                }
+            }
+            for stored in reports {
                 for cycles in stored.report.entries.iter().map(get_entry_cycles) {
                     let (first, last) = cycles.into_inner();
                     // In a range of missed cycles, only the recorded ones have volumes.

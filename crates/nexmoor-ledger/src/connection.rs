@@ -13,12 +13,14 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 
 use crate::LedgerError;
 use crate::log_identity::{LOG_SCHEMA, add_log_table};
-use crate::reports::REPORT_SCHEMA;
+use crate::missing_reports::SEQUENCE_SCHEMA;
+use crate::reports::{REPORT_SCHEMA, SIGNED_REPORT_SCHEMA};
 
 /// "NXML" in ASCII.
 const APPLICATION_ID: u32 = 0x4e58_4d4c;
 /// In version 1, `duration_s` cannot be NULL. Version 2 has no log id and no delivery reports, and its cycles have receipts.
-const FORMAT_VERSION: u32 = 3;
+/// The reports of version 3 have no batches and no sequence numbers.
+const FORMAT_VERSION: u32 = 4;
 /// The largest value is a manifest. SQLite applies the limit to a written row, which has a header too.
 const MAX_VALUE_BYTES: usize = MAX_MANIFEST_BYTES + 1024;
 /// SQLite loads all columns of a row at once. This limit is for all connections of the process together.
@@ -68,7 +70,7 @@ fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     if is_empty(&transaction)? {
         transaction.execute_batch(SCHEMA)?;
         transaction.execute_batch(LOG_SCHEMA)?;
-        transaction.execute_batch(REPORT_SCHEMA)?;
+        transaction.execute_batch(&[REPORT_SCHEMA, SIGNED_REPORT_SCHEMA, SEQUENCE_SCHEMA].concat())?;
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     }
@@ -93,6 +95,9 @@ fn upgrade_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     if version < 3 {
         add_log_table(&transaction)?;
         transaction.execute_batch(REPORT_SCHEMA)?;
+    }
+    if version < 4 {
+        transaction.execute_batch(&[SIGNED_REPORT_SCHEMA, SEQUENCE_SCHEMA].concat())?;
     }
     transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     transaction.commit()
@@ -125,9 +130,9 @@ fn open_readable_file(path: &Path, lock_timeout: Duration) -> Result<Connection,
     }
 }
 
-/// Returns whether the file has the tables of delivery reports. One that an earlier release has written last does not.
-pub(crate) fn has_report_tables(connection: &Connection) -> rusqlite::Result<bool> {
-    Ok(read_number(connection, "PRAGMA user_version")? >= 3)
+/// Returns the file's format version. A reader leaves that of an earlier release unchanged.
+pub(crate) fn read_format_version(connection: &Connection) -> rusqlite::Result<i64> {
+    read_number(connection, "PRAGMA user_version")
 }
 
 /// Opens the ledger at `path`. A statement waits up to `lock_timeout` for another program's lock.

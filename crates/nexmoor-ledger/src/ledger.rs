@@ -14,7 +14,7 @@ use nexmoor_core::{Reason, ZoneId};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior, params_from_iter};
 
-use crate::connection::{has_report_tables, open_connection};
+use crate::connection::{open_connection, read_format_version};
 use crate::manifest::has_offers;
 use crate::receipts::{EMPTY_RECEIPTS, RECEIPT_REGION};
 use crate::rows::{CYCLE_COLUMNS, quote_columns, read_variant};
@@ -47,6 +47,8 @@ pub(crate) struct CycleRecord {
 pub struct Ledger {
     pub(crate) connection: Connection,
     pub(crate) has_report_tables: bool,
+    /// Whether it has the tables of format version 4.
+    pub(crate) has_sequence_tables: bool,
     /// By the column `version`.
     manifests: BTreeMap<u64, Arc<LedgerManifest>>,
 }
@@ -89,8 +91,10 @@ impl Ledger {
             LedgerError::Database(cause) => LedgerError::Open { path: path.into(), cause },
             error => LedgerError::Open { path: path.into(), cause: error.to_string() },
         })?;
+        let format_version = read_format_version(&connection)?;
         Ok(Self {
-            has_report_tables: has_report_tables(&connection)?,
+            has_report_tables: format_version >= 3,
+            has_sequence_tables: format_version >= 4,
             connection,
             manifests: BTreeMap::new(),
         })
@@ -210,6 +214,11 @@ impl Ledger {
     /// Returns the last of [`Self::list_manifests`].
     pub fn read_manifest(&mut self, version: u32) -> Result<Arc<LedgerManifest>, LedgerError> {
         self.list_manifests(version)?.pop().ok_or(LedgerError::UnknownManifest(version))
+    }
+
+    /// Returns the versions of the stored manifests.
+    pub(crate) fn list_manifest_versions(&self) -> Result<Vec<u32>, LedgerError> {
+        self.query_rows("SELECT DISTINCT version % ? FROM manifests", [VERSION_KEY_STEP], |row| row.get(0))
     }
 
     /// Returns the stored manifest with the highest version.
@@ -423,7 +432,10 @@ impl Ledger {
             // The last number stays, since a recorder takes its decrease for the loss of the file.
             transaction.execute_batch(
                 "DELETE FROM delivery_reports WHERE number NOT IN (SELECT report FROM delivery_ranges)
-                AND number < (SELECT max(number) FROM delivery_reports)",
+                AND number < (SELECT max(number) FROM delivery_reports);
+                DELETE FROM delivery_sequences WHERE report NOT IN (SELECT number FROM delivery_reports);
+                DELETE FROM delivery_gaps WHERE report NOT IN (SELECT number FROM delivery_reports);
+                DELETE FROM delivery_signatures WHERE last_report < (SELECT min(number) FROM delivery_reports)",
             )?;
         }
         crate::health::delete_health(&transaction, unix_s)?;

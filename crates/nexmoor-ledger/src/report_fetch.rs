@@ -1,23 +1,31 @@
-//! Fetches the devices' delivery reports from their replicas, and verifies them for the ledger.
+//! Fetches the devices' delivery reports from their replicas, or else from the devices, and verifies them for the ledger.
 
-use std::collections::VecDeque;
+use std::cell::LazyCell;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::delivery::{ReportFetch, SignedReport};
 
+use crate::history_fetch::HistoryFetch;
+use crate::missing_reports::FetchProgress;
 use crate::recorder::{FORMER_VERSION_COUNT, read_former_manifest};
 use crate::reports::VerifiedReport;
 use crate::writer::LedgerWriter;
-use crate::{ArchiveSource, LedgerError, LedgerManifest, RecorderEvent};
+use crate::{ArchiveSource, Ledger, LedgerError, LedgerManifest, RecorderEvent};
 
 /// How often each replica is asked in one period.
 const POLLS_PER_PERIOD: f64 = 4.0;
+/// A new ledger also lists the reports of this many earlier periods, since its first cycle may start before those.
+const START_PERIOD_COUNT: f64 = 3.0;
 
 #[derive(Default)]
 pub(crate) struct ReportRecorder {
     /// `None` until the ids of the file's recent reports have been read.
     fetch: Option<ReportFetch>,
+    history: HistoryFetch,
+    /// What the file has been told last.
+    progress: Option<FetchProgress>,
     /// The reports that have arrived, and that no manifest has verified yet.
     unverified_reports: Vec<SignedReport>,
 }
@@ -25,7 +33,7 @@ pub(crate) struct ReportRecorder {
 impl ReportRecorder {
     /// Asks for every report again that the file lacks, since the file or the known devices have changed.
     pub fn restart_fetch(&mut self) {
-        self.fetch = None;
+        (self.fetch, self.progress, self.history) = Default::default();
     }
 
     /// Returns whether some replica is being read.
@@ -33,10 +41,10 @@ impl ReportRecorder {
         self.fetch.as_ref().is_some_and(ReportFetch::is_active)
     }
 
-    /// Moves the reports that devices of `manifest` have signed to `writer`.
-    fn verify_reports(&mut self, manifest: &Arc<LedgerManifest>, writer: &mut LedgerWriter) {
+    /// Moves the reports that devices of the first of `manifests` have signed to `writer`. The second is the agent's.
+    fn verify_reports(&mut self, manifests: [&Arc<LedgerManifest>; 2], writer: &mut LedgerWriter) {
         self.unverified_reports.retain(|signed| {
-            VerifiedReport::new(manifest, signed).map(|report| writer.enqueue_report(report)).is_none()
+            VerifiedReport::new(manifests, signed).map(|report| writer.enqueue_report(report)).is_none()
         });
     }
 
@@ -53,26 +61,48 @@ impl ReportRecorder {
         if !writer.has_report_capacity() {
             return Ok(());
         }
-        let fetch = self.fetch.get_or_insert_with(|| {
-            // If the file cannot be read, its reports are only downloaded again.
-            let ids =
-                writer.open_ledger(false).and_then(|ledger| ledger.list_report_ids(first_cycle..u64::MAX));
-            let mut fetch = ReportFetch::default();
-            ids.into_iter().flatten().for_each(|id| _ = fetch.mark_known(id));
-            fetch
-        });
-        let interval_s = manifest.mesh.get_policy().period.as_secs_f64() / POLLS_PER_PERIOD;
+        let (period_s, now_s) = (manifest.mesh.get_policy().period.as_secs_f64(), archive.mesh_unix_s);
+        // The file is opened only if a holder lists a new report. If it cannot be read, that is only downloaded again.
+        let ledger =
+            LazyCell::new(|| writer.get_stored_cycles().and_then(|_| writer.open_ledger(false).ok()));
+        if self.fetch.is_none() {
+            // The start of the fetch decides which reports it never lists.
+            let Some(Ok(start_s)) = ledger.as_ref().map(Ledger::find_fetch_start) else { return Ok(()) };
+            let mut fetch = ReportFetch::new(start_s.unwrap_or(now_s) - START_PERIOD_COUNT * period_s);
+            let ids = ledger.iter().flat_map(|ledger| ledger.list_report_ids(first_cycle..u64::MAX));
+            ids.flatten().for_each(|id| _ = fetch.mark_known(id));
+            self.fetch = Some(fetch);
+        }
+        let Some(fetch) = &mut self.fetch else { return Ok(()) };
+        // Only a gap that the replicas cannot fill is worth a request to its device.
+        if !writer.has_unsaved_reports() && self.unverified_reports.is_empty() {
+            let list_gaps = || ledger.as_ref()?.list_gaps().ok();
+            self.history.update_gaps((now_s, period_s / POLLS_PER_PERIOD), fetch, list_gaps);
+        }
         let holders = Vec::from_iter(archive.report_holders.iter().map(|name| name.0.as_str()));
+        let is_stored =
+            |id| ledger.as_ref().is_some_and(|ledger| ledger.has_signed_report(id).unwrap_or(false));
         let poll_part = |holder: &str, key| source.poll_part(holder, key);
-        self.unverified_reports.extend(fetch.poll_reports(
-            archive.mesh_unix_s,
-            interval_s,
-            &holders,
-            poll_part,
-        )?);
-        self.verify_reports(manifest, writer);
-        // A retired device is only in a former manifest.
-        for version in (1..archive.manifest_version).rev().take(FORMER_VERSION_COUNT) {
+        let reports =
+            fetch.poll_reports(now_s, period_s / POLLS_PER_PERIOD, &holders, is_stored, poll_part)?;
+        drop(ledger);
+        self.unverified_reports.extend(reports);
+        let progress = FetchProgress::new(fetch, period_s);
+        self.history.poll_devices(source, (now_s, period_s), &mut self.unverified_reports)?;
+        self.verify_reports([manifest; 2], writer);
+        // A retired device, or an earlier batch, needs a former manifest.
+        let mut versions =
+            BTreeSet::from_iter((1..archive.manifest_version).rev().take(FORMER_VERSION_COUNT));
+        if !self.unverified_reports.is_empty() {
+            versions.extend(
+                writer
+                    .open_ledger(false)
+                    .and_then(|ledger| ledger.list_manifest_versions())
+                    .into_iter()
+                    .flatten(),
+            );
+        }
+        for version in versions.into_iter().rev() {
             if self.unverified_reports.is_empty() {
                 break;
             }
@@ -80,7 +110,10 @@ impl ReportRecorder {
                 Ok(former) => Some(former),
                 Err(_) => read_former_manifest(source, archive, version)?.map(Arc::new),
             };
-            former.into_iter().for_each(|former| self.verify_reports(&former, writer));
+            former.into_iter().for_each(|former| self.verify_reports([&former, manifest], writer));
+        }
+        if self.progress.replace(progress) != Some(progress) {
+            writer.enqueue_progress(progress);
         }
         let report_count = std::mem::take(&mut self.unverified_reports).len();
         events.extend((report_count > 0).then_some(RecorderEvent::ReportsRefused { report_count }));

@@ -1,17 +1,19 @@
 //! Stores the devices' signed delivery reports, and finds those of a cycle.
 //!
-//! Invariant: rows are only added, and each follows from one report alone. So no figure depends on the order of arrival.
+//! Invariant: rows are only added, and each follows from one signed report and the manifests that it names. So no figure depends on the order of arrival.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::crypto::{SoftwareVerifier, decode_value, encode_value};
-use nexmoor_core::delivery::{DeliveryReport, Entry, Event, ReportId, SignedReport};
+use nexmoor_core::crypto::{Digest, SoftwareVerifier, decode_value, encode_value};
+use nexmoor_core::delivery::{DeliveryReport, Entry, Event, ReportId, SignedReport, format1};
 use rusqlite::types::Value;
-use rusqlite::{TransactionBehavior, params_from_iter};
+use rusqlite::{Transaction, TransactionBehavior, params_from_iter};
+use serde::{Deserialize, Serialize};
 
+use crate::missing_reports::insert_sequences;
 use crate::{Ledger, LedgerError, LedgerManifest};
 
 /// `boot` is the device's key prefix and the boot's id. A range of cycles is indexed under the smallest of
@@ -27,6 +29,18 @@ pub(crate) const REPORT_SCHEMA: &str = "
         PRIMARY KEY (max_length, first_cycle, last_cycle, report)
     ) WITHOUT ROWID;
 ";
+/// The signed form of the rows of `delivery_reports` up to `last_report`, except those of `format1`, which hold their own.
+/// `schedule` is the manifest by which their times became cycles.
+pub(crate) const SIGNED_REPORT_SCHEMA: &str = "
+    CREATE TABLE delivery_signatures (
+        id BLOB NOT NULL PRIMARY KEY, schedule INTEGER NOT NULL, last_report INTEGER NOT NULL, content BLOB NOT NULL
+    );
+";
+/// The tables that format version 4 has added.
+pub(crate) const SEQUENCE_TABLES: [&str; 4] =
+    ["delivery_signatures", "delivery_sequences", "delivery_gaps", "delivery_progress"];
+/// Precedes a [`ReportRow`] in the column `content`, where a report of `format1` has its device's key.
+const ROW_PREFIX: &[u8] = b"nexmoor4";
 pub(crate) const REPORT_TABLES: [&str; 2] = ["delivery_reports", "delivery_ranges"];
 pub(crate) const REPORT_COLUMNS: [&str; 8] =
     ["id", "device", "farm", "boot", "previous_total", "total", "manifest", "content"];
@@ -34,11 +48,29 @@ const MAX_LENGTHS: [u64; 5] = [1, 1 << 4, 1 << 8, 1 << 12, 1 << 16];
 /// SQLite's largest integer.
 const MAX_CYCLE: u64 = i64::MAX as u64;
 
-/// A report that a device of `manifest` has signed.
+/// Reports that devices of `manifest` have signed.
 pub(crate) struct VerifiedReport {
     pub manifest: Arc<LedgerManifest>,
-    node: NodeId,
-    pub signed: SignedReport,
+    /// The recorder's manifest, whose schedule has dated the entries.
+    schedule: Arc<LedgerManifest>,
+    signed: SignedReport,
+    id: ReportId,
+    pub reports: Vec<(NodeId, DeliveryReport)>,
+}
+
+/// The content of a row of `delivery_reports`: the report with `index` in the signed one with `id`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportRow {
+    pub id: ReportId,
+    pub index: usize,
+    report: DeliveryReport,
+}
+
+impl ReportRow {
+    /// Returns `None` for a report of `format1`.
+    pub fn decode(content: &[u8]) -> Option<Self> {
+        decode_value(content.strip_prefix(ROW_PREFIX)?)
+    }
 }
 
 /// A row of `delivery_reports`.
@@ -47,6 +79,8 @@ pub(crate) struct StoredReport {
     pub device: String,
     pub farm: String,
     pub report: DeliveryReport,
+    /// The original, if an earlier release has recorded the entries.
+    pub format1: Option<format1::Report>,
 }
 
 /// Returns the cycles that `entry` is about.
@@ -58,10 +92,13 @@ pub(crate) fn get_entry_cycles(entry: &Entry) -> RangeInclusive<u64> {
 fn decode_report_row(
     (number, device, farm, content): (i64, String, String, Vec<u8>),
 ) -> Result<StoredReport, LedgerError> {
-    let signed: SignedReport = decode_value(&content).ok_or_else(|| {
+    if let Some(ReportRow { report, .. }) = ReportRow::decode(&content) {
+        return Ok(StoredReport { number, device, farm, report, format1: None });
+    }
+    let format1::SignedReport { report, .. } = decode_value(&content).ok_or_else(|| {
         LedgerError::Invalid(format!("delivery report {number} is malformed; run `nexmoor verify`"))
     })?;
-    Ok(StoredReport { number, device, farm, report: signed.get_report().clone() })
+    Ok(StoredReport { number, device, farm, report: report.to_report(), format1: Some(report) })
 }
 
 fn encode_boot(report: &DeliveryReport) -> Vec<u8> {
@@ -69,31 +106,95 @@ fn encode_boot(report: &DeliveryReport) -> Vec<u8> {
 }
 
 impl VerifiedReport {
-    pub fn new(manifest: &Arc<LedgerManifest>, signed: &SignedReport) -> Option<Self> {
-        let (node, _) = signed.verify_report(&manifest.mesh, &SoftwareVerifier)?;
-        Some(Self { manifest: manifest.clone(), node, signed: signed.clone() })
+    pub fn new([manifest, schedule]: [&Arc<LedgerManifest>; 2], signed: &SignedReport) -> Option<Self> {
+        let mut reports = signed.verify_reports(&manifest.mesh, &SoftwareVerifier)?;
+        for (_, report) in reports.iter_mut().filter(|_| !matches!(signed, SignedReport::Format1(_))) {
+            let entries =
+                report.entries.iter().filter_map(|entry| entry.apply_schedule(schedule.mesh.get_policy()));
+            report.entries = entries.collect();
+        }
+        let (manifest, schedule) = (manifest.clone(), schedule.clone());
+        Some(Self { manifest, schedule, signed: signed.clone(), id: signed.get_id(), reports })
     }
 
-    /// Returns the values of [`REPORT_COLUMNS`]. `manifest_key` is the column `version` of its manifest.
-    pub fn list_values(&self, manifest_key: u64) -> [Value; 8] {
-        let report = self.signed.get_report();
-        let device = &self.manifest.mesh.get_manifest().devices[self.node.to_index()];
+    pub fn get_id(&self) -> ReportId {
+        self.id
+    }
+
+    /// Returns the values of [`REPORT_COLUMNS`] for the report with `index`. `manifest_key` is the column `version` of
+    /// its manifest.
+    pub fn list_values(&self, index: usize, manifest_key: u64) -> [Value; 8] {
+        let (node, report) = &self.reports[index];
+        let (id, [previous_total, total], content) = match &self.signed {
+            SignedReport::Format1(signed) => {
+                (self.id, [signed.report.previous_total, signed.report.get_total()], encode_value(signed))
+            }
+            _ => {
+                let row = encode_value(&ReportRow { id: self.id, index, report: report.clone() });
+                let id = Digest::compute("report row", &(self.id, index)).to_prefix();
+                (id, [0.0, report.sum_volumes()], [ROW_PREFIX, &row].concat())
+            }
+        };
+        let device = &self.manifest.mesh.get_manifest().devices[node.to_index()];
         [
-            self.signed.get_id().to_vec().into(),
+            id.to_vec().into(),
             device.name.to_string().into(),
             device.group.to_string().into(),
             encode_boot(report).into(),
-            report.previous_total.into(),
-            report.get_total().into(),
+            previous_total.into(),
+            total.into(),
             Value::Integer(manifest_key as i64),
-            encode_value(&self.signed).into(),
+            content.into(),
         ]
     }
 
-    /// Returns its rows of `delivery_ranges`, without their last column. The first entry's cycle is also a range of its
-    /// own, since it may get a recovered volume.
-    pub fn list_ranges(&self) -> BTreeSet<[u64; 3]> {
-        let entries = &self.signed.get_report().entries;
+    /// Adds the rows, unless another recorder has. `keys` are the column `version` of its two manifests.
+    fn insert_rows(
+        &self,
+        transaction: &Transaction<'_>,
+        [manifest_key, schedule_key]: [u64; 2],
+    ) -> rusqlite::Result<()> {
+        let (has_sequences, mut last_number) = (!matches!(self.signed, SignedReport::Format1(_)), None);
+        for (index, (_, report)) in self.reports.iter().enumerate() {
+            let statement = "INSERT OR IGNORE INTO delivery_reports
+                (id, device, farm, boot, previous_total, total, manifest, content) VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+            if transaction
+                .prepare_cached(statement)?
+                .execute(params_from_iter(self.list_values(index, manifest_key)))?
+                == 0
+            {
+                continue;
+            }
+            let number = *last_number.insert(transaction.last_insert_rowid());
+            for [max_length, first_cycle, last_cycle] in self.list_ranges(index) {
+                let statement = "INSERT OR IGNORE INTO delivery_ranges (max_length, first_cycle, last_cycle, report) VALUES (?, ?, ?, ?)";
+                transaction.prepare_cached(statement)?.execute((
+                    max_length,
+                    first_cycle,
+                    last_cycle,
+                    number,
+                ))?;
+            }
+            if has_sequences {
+                insert_sequences(transaction, number, report)?;
+            }
+        }
+        if let Some(number) = last_number.filter(|_| has_sequences) {
+            let statement = "INSERT OR REPLACE INTO delivery_signatures (id, schedule, last_report, content) VALUES (?, ?, ?, ?)";
+            transaction.prepare_cached(statement)?.execute((
+                self.id,
+                schedule_key,
+                number,
+                encode_value(&self.signed),
+            ))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the rows of `delivery_ranges` for the report with `index`, without their last column. The first entry's
+    /// cycle is also a range of its own, since it may get a recovered volume.
+    pub fn list_ranges(&self, index: usize) -> BTreeSet<[u64; 3]> {
+        let entries = &self.reports[index].1.entries;
         let first = entries.first().map(|entry| entry.cycle..=entry.cycle);
         let build_row = |cycles: RangeInclusive<u64>| {
             let (first_cycle, last_cycle) = cycles.into_inner();
@@ -118,38 +219,29 @@ fn build_number_query() -> String {
 impl Ledger {
     /// Stores `reports` and their manifests, except those that another recorder has stored.
     pub(crate) fn insert_reports(&mut self, reports: &[VerifiedReport]) -> Result<(), LedgerError> {
-        for reports in reports.chunk_by(|first, second| Arc::ptr_eq(&first.manifest, &second.manifest)) {
-            let manifest = &reports[0].manifest;
-            self.insert_manifest(manifest)?;
-            let key = self
-                .find_manifest_key(manifest)?
-                .ok_or(LedgerError::UnknownManifest(manifest.get_version()))?;
+        let has_same_manifests = |first: &VerifiedReport, second: &VerifiedReport| {
+            Arc::ptr_eq(&first.manifest, &second.manifest) && Arc::ptr_eq(&first.schedule, &second.schedule)
+        };
+        for reports in reports.chunk_by(has_same_manifests) {
+            let mut insert_manifest = |manifest: &LedgerManifest| {
+                self.insert_manifest(manifest)?;
+                self.find_manifest_key(manifest)?.ok_or(LedgerError::UnknownManifest(manifest.get_version()))
+            };
+            let keys = [insert_manifest(&reports[0].manifest)?, insert_manifest(&reports[0].schedule)?];
             let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            for report in reports {
-                let statement = "INSERT OR IGNORE INTO delivery_reports
-                    (id, device, farm, boot, previous_total, total, manifest, content) VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
-                if transaction
-                    .prepare_cached(statement)?
-                    .execute(params_from_iter(report.list_values(key)))?
-                    == 0
-                {
-                    continue;
-                }
-                let number = transaction.last_insert_rowid();
-                for [max_length, first_cycle, last_cycle] in report.list_ranges() {
-                    let statement = "INSERT OR IGNORE INTO delivery_ranges
-                        (max_length, first_cycle, last_cycle, report) VALUES (?, ?, ?, ?)";
-                    transaction.prepare_cached(statement)?.execute((
-                        max_length,
-                        first_cycle,
-                        last_cycle,
-                        number,
-                    ))?;
-                }
-            }
+            reports.iter().try_for_each(|report| report.insert_rows(&transaction, keys))?;
             transaction.commit()?;
         }
         Ok(())
+    }
+
+    /// Returns whether the file holds the signed report with `id`, which is not of `format1`.
+    pub(crate) fn has_signed_report(&self, id: ReportId) -> Result<bool, LedgerError> {
+        Ok(self.has_sequence_tables
+            && self
+                .connection
+                .prepare_cached("SELECT 1 FROM delivery_signatures WHERE id = ?")?
+                .exists([id])?)
     }
 
     /// Returns the number of the report that was stored last, or 0.
@@ -170,18 +262,17 @@ impl Ledger {
         Ok(self.connection.query_row(&query, [cycle; 2], |row| row.get(0))?)
     }
 
-    /// Returns the ids of the reports about `cycles`, oldest first.
+    /// Returns the ids of the reports of `format1` about `cycles`, oldest first.
     pub(crate) fn list_report_ids(&self, cycles: Range<u64>) -> Result<Vec<ReportId>, LedgerError> {
         if !self.has_report_tables || cycles.is_empty() {
             return Ok(Vec::new());
         }
         let query = format!(
-            "SELECT id FROM delivery_reports WHERE number IN ({}) ORDER BY number",
+            "SELECT id FROM delivery_reports WHERE number IN ({}) AND substr(content, 1, 8) != ?3 ORDER BY number",
             build_number_query()
         );
-        self.query_rows(&query, [cycles.start, cycles.end - 1].map(|cycle| cycle.min(MAX_CYCLE)), |row| {
-            row.get(0)
-        })
+        let [first, last] = [cycles.start, cycles.end - 1].map(|cycle| cycle.min(MAX_CYCLE));
+        self.query_rows(&query, (first, last, ROW_PREFIX), |row| row.get(0))
     }
 
     /// Returns the reports about `cycle`, without verifying them.
@@ -215,8 +306,10 @@ impl Ledger {
     }
 
     /// Returns the volume that `stored` includes in its cumulative total, and that no earlier report of its boot does.
+    /// Only a report of `format1` has such a total.
     pub(crate) fn compute_recovered_volume(&self, stored: &StoredReport) -> Result<f64, LedgerError> {
-        let (boot, previous_total) = (encode_boot(&stored.report), stored.report.previous_total);
+        let Some(original) = &stored.format1 else { return Ok(0.0) };
+        let (boot, previous_total) = (encode_boot(&stored.report), original.previous_total);
         let query = "SELECT 1 FROM delivery_reports
             WHERE boot = ?1 AND total >= ?2 AND (previous_total, number) < (?2, ?3) ORDER BY total LIMIT 1";
         if previous_total == 0.0
@@ -234,10 +327,10 @@ impl Ledger {
         let query = "SELECT content FROM delivery_reports
             WHERE boot = ?1 AND total = (SELECT max(total) FROM delivery_reports WHERE boot = ?1 AND total < ?2)";
         let contents = self.query_rows(query, (&boot, previous_total), |row| row.get::<_, Vec<u8>>(0))?;
-        let (mut known_total, mut known_cycle) = (0.0, stored.report.first_cycle);
-        for signed in contents.iter().filter_map(|content| decode_value::<SignedReport>(content)) {
-            known_total = signed.get_report().get_total();
-            known_cycle = signed.get_report().list_cycles().fold(known_cycle, u64::max);
+        let (mut known_total, mut known_cycle) = (0.0, original.first_cycle);
+        for signed in contents.iter().filter_map(|content| decode_value::<format1::SignedReport>(content)) {
+            known_total = signed.report.get_total();
+            known_cycle = signed.report.to_report().list_cycles().fold(known_cycle, u64::max);
         }
         Ok(if known_cycle >= first_cycle { previous_total - known_total } else { 0.0 })
     }

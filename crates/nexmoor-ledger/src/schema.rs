@@ -3,7 +3,7 @@
 //! It uses `PRAGMA` statements, since a table of the file can shadow a pragma's table-valued function.
 
 use crate::log_identity::LOG_TABLE;
-use crate::reports::REPORT_TABLES;
+use crate::reports::{REPORT_TABLES, SEQUENCE_TABLES};
 use crate::{Ledger, LedgerError};
 
 /// The name, declared type, position in the primary key and hidden kind of a column.
@@ -25,7 +25,9 @@ fn list_columns(ledger: &Ledger, table: &str) -> Result<Vec<Column>, LedgerError
 pub(crate) fn find_schema_fault(ledger: &Ledger) -> Result<Option<String>, LedgerError> {
     let (reference, tables) = (Ledger::open_for_writing(":memory:".as_ref())?, list_tables(ledger)?);
     for table in list_tables(&reference)? {
-        if !ledger.has_report_tables && (table == LOG_TABLE || REPORT_TABLES.contains(&table.as_str())) {
+        if (!ledger.has_report_tables && (table == LOG_TABLE || REPORT_TABLES.contains(&table.as_str())))
+            || (!ledger.has_sequence_tables && SEQUENCE_TABLES.contains(&table.as_str()))
+        {
             continue;
         }
         let (expected, actual) = (list_columns(&reference, &table)?, list_columns(ledger, &table)?);

@@ -17,7 +17,7 @@ use crate::receipts::{OfferState, Offers, RECEIPT_REGION, read_offers};
 use crate::record::compute_rows;
 use crate::report_verification::verify_reports;
 use crate::schema::find_schema_fault;
-use crate::{CycleRow, DeviceRow, GapState, Ledger, LedgerError, LedgerManifest};
+use crate::{CycleRow, DeviceRow, GapState, Ledger, LedgerError, LedgerManifest, MissingReports};
 
 /// The result of [`verify_ledger`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -30,6 +30,8 @@ pub struct Verification {
     pub valid_report_count: usize,
     /// The first fault in each delivery report that failed, by its `number`.
     pub report_failures: BTreeMap<i64, String>,
+    /// The delivery reports of the interval that are known to exist, and that the ledger lacks.
+    pub missing_reports: MissingReports,
     /// The first and last cycle of each gap in which the mesh may have had a binding round.
     pub gaps: Vec<[u64; 2]>,
     /// The first and last cycle of each gap in which it provably had none.
@@ -316,6 +318,13 @@ pub fn verify_ledger(
         }
     }
     verify_reports(ledger, &trusted, &mut verification)?;
+    // The search reads cycles and reports without checking them.
+    if verification.failures.is_empty()
+        && verification.report_failures.is_empty()
+        && verification.damage.is_none()
+    {
+        verification.missing_reports = ledger.find_missing_reports(interval_s, |_, _| true)?;
+    }
     cycles.sort_by_key(|cycle| cycle.row.round);
     let given = trusted.mesh.get_manifest();
     verification.failures.extend(list_misplaced_cycles(&cycles, given.get_generation(), &given.operator_key));

@@ -3,7 +3,7 @@
 //! Invariant: a device's true delivery lies between `delivered` and that plus `unconfirmed`. So an allocation is
 //! unconfirmed until its own device states what became of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
 
 use nexmoor_core::delivery::{
@@ -29,7 +29,8 @@ pub struct Volumes {
     pub delivered: f64,
     /// The most that they may have delivered without a report.
     pub unconfirmed: f64,
-    /// The part of `delivered` that only a cumulative total shows, so that it may belong to earlier cycles.
+    /// The part of `delivered` that only the cumulative total in a report of an earlier release shows,
+    /// so that it may belong to earlier cycles.
     pub recovered: f64,
 }
 
@@ -72,14 +73,19 @@ pub struct BilledCycle {
 }
 
 /// What the reports under one key state about one cycle.
+#[derive(Default)]
 struct Statement {
     device: String,
     farm: String,
     delivery: CycleDelivery,
+    /// See [`Volumes::recovered`].
+    recovered: f64,
+    /// The highest [`Entry::manifest_version`]. It is 0 in the reports of an earlier release.
+    manifest_version: u32,
 }
 
-fn convert_delivery(delivery: &CycleDelivery) -> Volumes {
-    let CycleDelivery { delivered, recovered, unreported, .. } = *delivery;
+fn convert_statement(statement: &Statement) -> Volumes {
+    let Statement { delivery: CycleDelivery { delivered, unreported, .. }, recovered, .. } = *statement;
     Volumes { delivered: delivered + recovered, unconfirmed: unreported, recovered, ..Volumes::default() }
 }
 
@@ -87,12 +93,12 @@ fn convert_delivery(delivery: &CycleDelivery) -> Volumes {
 fn select_entries(report: &DeliveryReport, cycle: u64) -> DeliveryReport {
     let narrow_entry = |entry: &Entry| match entry.event {
         Event::Missed { cycle_count } => {
-            Entry { cycle, event: Event::Missed { cycle_count: cycle_count.min(1) } }
+            Entry { cycle, event: Event::Missed { cycle_count: cycle_count.min(1) }, ..*entry }
         }
         _ => *entry,
     };
     let entries = report.entries.iter().filter(|entry| get_entry_cycles(entry).contains(&cycle));
-    DeliveryReport { entries: entries.map(narrow_entry).collect(), previous_total: 0.0, ..report.clone() }
+    DeliveryReport { entries: entries.map(narrow_entry).collect(), ..*report }
 }
 
 /// Corrects `row` by whether its agent has offered the allocation, which the round alone cannot show.
@@ -111,7 +117,8 @@ fn apply_offer(row: &mut DeviceRow, is_offered: bool) {
 }
 
 /// Sets the volumes of `row`, which has the allocation `allocated`.
-fn apply_delivery(row: &mut DeviceRow, allocated: Option<f64>, delivery: &CycleDelivery) {
+fn apply_delivery(row: &mut DeviceRow, allocated: Option<f64>, statement: &Statement) {
+    let delivery = &statement.delivery;
     if let Some(is_offered) = delivery.is_offered.filter(|is_offered| *is_offered || allocated.is_some()) {
         apply_offer(row, is_offered);
     }
@@ -120,7 +127,7 @@ fn apply_delivery(row: &mut DeviceRow, allocated: Option<f64>, delivery: &CycleD
         || delivery.is_reported
         || delivery.is_unclaimed
         || row.reason == Some(Reason::RoundOverdue);
-    row.volumes = convert_delivery(delivery);
+    row.volumes = convert_statement(statement);
     row.volumes += Volumes {
         allocated,
         released: if row.can_act() { allocated } else { 0.0 },
@@ -131,8 +138,9 @@ fn apply_delivery(row: &mut DeviceRow, allocated: Option<f64>, delivery: &CycleD
 
 fn list_unlisted_devices(statements: BTreeMap<KeyPrefix, Statement>) -> Vec<UnlistedDevice> {
     let mut devices = BTreeMap::<_, Volumes>::new();
-    for Statement { device, farm, delivery } in statements.into_values() {
-        *devices.entry((device, farm)).or_default() += convert_delivery(&delivery);
+    for statement in statements.into_values() {
+        let volumes = convert_statement(&statement);
+        *devices.entry((statement.device, statement.farm)).or_default() += volumes;
     }
     let devices = devices.into_iter().filter(|(_, volumes)| *volumes != Volumes::default());
     devices.map(|((device, farm), volumes)| UnlistedDevice { device, farm, volumes }).collect()
@@ -144,16 +152,26 @@ impl Ledger {
         reports.sort_by_key(|stored| stored.report.device);
         for reports in reports.chunk_by(|first, second| first.report.device == second.report.device) {
             let selected = Vec::from_iter(reports.iter().map(|stored| select_entries(&stored.report, cycle)));
-            let mut delivery = summarize_reports(&selected).remove(&cycle).unwrap_or_default();
+            let delivery = summarize_reports(&selected).remove(&cycle).unwrap_or_default();
             let is_first_cycle = |stored: &&StoredReport| {
                 stored.report.entries.first().is_some_and(|entry| entry.cycle == cycle)
             };
             let mut volumes =
                 reports.iter().filter(is_first_cycle).map(|stored| self.compute_recovered_volume(stored));
-            delivery.recovered = volumes.try_fold(0.0, |sum, volume| volume.map(|volume| sum + volume))?;
+            let recovered = volumes.try_fold(0.0, |sum, volume| volume.map(|volume| sum + volume))?;
             let StoredReport { device, farm, report, .. } = &reports[0];
-            statements
-                .insert(report.device, Statement { device: device.clone(), farm: farm.clone(), delivery });
+            let entries = selected.iter().flat_map(|report| &report.entries);
+            let manifest_version = entries.map(|entry| entry.manifest_version).max().unwrap_or(0);
+            statements.insert(
+                report.device,
+                Statement {
+                    device: device.clone(),
+                    farm: farm.clone(),
+                    delivery,
+                    recovered,
+                    manifest_version,
+                },
+            );
         }
         Ok(statements)
     }
@@ -166,7 +184,7 @@ impl Ledger {
         for (node, device) in manifest.mesh.get_nodes().zip(&mut devices) {
             let statement = statements.remove(&get_key_prefix(&manifest.mesh, node));
             let allocated = stage_index.and_then(|index| device.get_scalar(index));
-            apply_delivery(device, allocated, &statement.map(|own| own.delivery).unwrap_or_default());
+            apply_delivery(device, allocated, &statement.unwrap_or_default());
         }
         // A replacement has the name of a listed device. Its water counts, but it cannot speak for its predecessor.
         let mut unlisted_devices = list_unlisted_devices(statements);
@@ -187,8 +205,44 @@ impl Ledger {
     }
 
     /// Returns the devices with water in a `cycle` that is not recorded, as in an outage.
-    pub fn read_unrecorded_cycle(&self, cycle: u64) -> Result<Vec<UnlistedDevice>, LedgerError> {
-        Ok(list_unlisted_devices(self.read_statements(cycle)?))
+    pub fn read_unrecorded_cycle(&mut self, cycle: u64) -> Result<Vec<UnlistedDevice>, LedgerError> {
+        let mut statements = self.read_statements(cycle)?;
+        self.apply_former_farms(cycle, &mut statements)?;
+        Ok(list_unlisted_devices(statements))
+    }
+
+    /// Gives each device the name and the farm that it had in the unrecorded `cycle`, and not when its report arrived. That
+    /// is by the manifest which the device ran, within those of the recorded cycles around `cycle`, since it may have been
+    /// cut off.
+    fn apply_former_farms(
+        &mut self,
+        cycle: u64,
+        statements: &mut BTreeMap<KeyPrefix, Statement>,
+    ) -> Result<(), LedgerError> {
+        let find_version = |clause| {
+            Ok::<_, LedgerError>(self.select_cycles(clause, [cycle])?.pop().map(|row| row.manifest_version))
+        };
+        let min_version = find_version("cycle < ? ORDER BY cycle DESC LIMIT 1")?.unwrap_or(0);
+        let max_version = find_version("cycle > ? ORDER BY cycle LIMIT 1")?.unwrap_or(u32::MAX);
+        let (stored_versions, mut keys_by_version) =
+            (self.list_manifest_versions()?, BTreeMap::<_, BTreeSet<_>>::new());
+        for (key, statement) in statements.iter().filter(|(_, statement)| statement.manifest_version > 0) {
+            let version = statement.manifest_version.max(min_version).min(max_version);
+            if let Some(stored) = stored_versions.iter().filter(|stored| **stored <= version).max() {
+                keys_by_version.entry(*stored).or_default().insert(*key);
+            }
+        }
+        for (version, keys) in keys_by_version {
+            let mesh = self.read_manifest(version)?.mesh.clone();
+            for (node, device) in mesh.get_nodes().zip(&mesh.get_manifest().devices) {
+                if let Some(statement) =
+                    keys.get(&get_key_prefix(&mesh, node)).and_then(|key| statements.get_mut(key))
+                {
+                    (statement.device, statement.farm) = (device.name.to_string(), device.group.to_string());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the number and the start of each cycle in `interval_s` that is not recorded, and may have reported

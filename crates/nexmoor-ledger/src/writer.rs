@@ -2,7 +2,7 @@
 //!
 //! Invariant: a cycle is reported as recorded only once that file holds it. The file is opened anew for each
 //! access. A cycle that it cannot take waits in the directory `PATH.pending`, as a ledger of its own.
-//! Reports wait in memory, since later ones repeat their totals.
+//! Reports wait in memory, since their replicas and devices keep them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use crate::ledger::CycleRecord;
 use crate::log_identity::check_log_id;
+use crate::missing_reports::FetchProgress;
 use crate::reports::VerifiedReport;
 use crate::{Ledger, LedgerError, LedgerManifest, RecorderEvent};
 
@@ -22,7 +23,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The calls of [`LedgerWriter::synchronize_file`] that leave the file alone after a failure.
 const RETRY_CALL_COUNT: u32 = 25;
 const MAX_MANIFEST_COUNT: usize = 4;
-const MAX_UNSAVED_REPORT_COUNT: usize = 1 << 18;
+const MAX_UNSAVED_REPORT_COUNT: usize = 1 << 14;
 
 pub(crate) struct LedgerWriter {
     path: PathBuf,
@@ -36,6 +37,8 @@ pub(crate) struct LedgerWriter {
     /// A cycle that is on no disk yet.
     unsaved_cycle: Option<CycleRecord>,
     unsaved_reports: Vec<VerifiedReport>,
+    /// It holds once `unsaved_reports` are in the file.
+    unsaved_progress: Option<FetchProgress>,
     /// [`Ledger::find_last_report_number`] when the file was last written, and whether that has decreased since.
     last_report_number: i64,
     has_lost_reports: bool,
@@ -87,6 +90,7 @@ impl LedgerWriter {
             rounds: BTreeMap::new(),
             unsaved_cycle: None,
             unsaved_reports: Vec::new(),
+            unsaved_progress: None,
             last_report_number: 0,
             has_lost_reports: false,
             failure: None,
@@ -159,6 +163,16 @@ impl LedgerWriter {
     /// Takes a report for the next [`Self::synchronize_file`].
     pub fn enqueue_report(&mut self, report: VerifiedReport) {
         self.unsaved_reports.push(report);
+    }
+
+    /// Takes the progress of the reports so far, for the next [`Self::synchronize_file`].
+    pub fn enqueue_progress(&mut self, progress: FetchProgress) {
+        self.unsaved_progress = Some(progress);
+    }
+
+    /// Returns whether reports wait for the file.
+    pub fn has_unsaved_reports(&self) -> bool {
+        !self.unsaved_reports.is_empty()
     }
 
     /// Returns, once, whether the file has lost reports, as by the restore of a backup.
@@ -253,6 +267,11 @@ impl LedgerWriter {
         self.has_lost_reports |= ledger.find_last_report_number()? < self.last_report_number;
         ledger.insert_reports(&self.unsaved_reports)?;
         self.unsaved_reports.clear();
+        self.unsaved_progress
+            .iter()
+            .filter(|_| !self.has_lost_reports)
+            .try_for_each(|progress| ledger.write_progress(progress))?;
+        self.unsaved_progress = None;
         self.last_report_number = ledger.find_last_report_number()?;
         Ok(())
     }

@@ -141,8 +141,8 @@ fn read_delivery_time(request: &DeliveryRequest) -> Result<DeliveryTime, String>
     match (request.cycle, request.age_s) {
         (Some(_), Some(_)) => Err("set cycle or age_s, not both".into()),
         (Some(cycle), None) => Ok(DeliveryTime::Cycle(cycle)),
-        (None, age_s) => {
-            let age_s = age_s.unwrap_or(0.0);
+        (None, None) => Ok(DeliveryTime::Claim),
+        (None, Some(age_s)) => {
             let age = Duration::try_from_secs_f64(age_s);
             age.map(DeliveryTime::Age)
                 .map_err(|_| format!("age_s is {age_s}; it must be a duration of at least 0"))
@@ -161,9 +161,10 @@ fn poll_delivery(
         let (status, code) = match error {
             ReportError::WriteFailed => return build_write_error(driver, error.to_string()),
             ReportError::InvalidClaimId(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_claim_id"),
-            ReportError::InvalidVolume(_)
-            | ReportError::FutureCycle { .. }
-            | ReportError::ExpiredCycle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_report"),
+            ReportError::InvalidVolume(_) | ReportError::ExpiredCycle { .. } => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "invalid_report")
+            }
+            ReportError::UnknownClaim => (StatusCode::UNPROCESSABLE_ENTITY, "unknown_claim"),
             ReportError::Conflict { .. } => (StatusCode::CONFLICT, "conflicting_report"),
             ReportError::BacklogFull => (StatusCode::SERVICE_UNAVAILABLE, "report_backlog_full"),
         };

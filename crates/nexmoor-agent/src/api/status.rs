@@ -147,6 +147,7 @@ pub(crate) fn report_status(driver: &Driver) -> StatusReport {
     report
         .problems
         .extend(sensors.map(|sensor| crate::problems::describe_stuck_sensor(&report.device, sensor)));
+    report.problems.extend(driver.archive_writer.find_problem());
     report.problems.extend(find_value_problems(&report.operator, report.is_catching_up));
     report
 }

@@ -55,14 +55,14 @@ pub struct GrantReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeliveryRequest {
-    /// The id of the claim, or a new id for a delivery without one.
+    /// The id of the claim, or with `age_s` a new id for water without one.
     pub claim_id: String,
     /// The volume, which may be 0.
     pub delivered: f64,
-    /// The cycle of the grant. It counts if the agent does not remember the claim.
+    /// The cycle of the grant. The agent's own record of the claim takes precedence.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cycle: Option<u64>,
-    /// Instead of `cycle`: the seconds since the delivery. The default is 0.
+    /// Instead of `cycle`: the seconds since the delivery. It declares water without a claim.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub age_s: Option<f64>,
 }

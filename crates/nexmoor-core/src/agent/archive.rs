@@ -30,7 +30,8 @@ impl Agent {
     /// Returns the next change of the archive. Changes merge until they are polled, so a driver with a slow disk may wait.
     /// A call states that the previous [`ArchiveWrite::Log`] is durable, and may advance [`Self::poll_timeout`].
     pub fn poll_archive_write(&mut self) -> Option<ArchiveWrite> {
-        let write = self.protocol.archive.poll_write(&self.protocol.runtime.environment);
+        let Protocol { archive, runtime, .. } = &mut self.protocol;
+        let write = archive.poll_write(&runtime.environment, runtime.store.modify_accounts());
         if self.protocol.archive.replica.has_due_acknowledgments() {
             self.protocol.runtime.environment.request_pass();
         }
@@ -60,8 +61,8 @@ impl Agent {
         }
         if holder == self.get_node() {
             self.protocol.runtime.environment.now = now;
-            let Protocol { archive, runtime, health, .. } = &self.protocol;
-            let part = archive.find_part(&runtime.environment, health, key);
+            let Protocol { archive, runtime, health, .. } = &mut self.protocol;
+            let part = archive.find_part(runtime, health, key);
             return part.map_or(PartStatus::Unavailable, |bytes| PartStatus::Complete(bytes.into()));
         }
         self.run_protocol(now, |agent| {

@@ -6,7 +6,7 @@ use core::task::Poll;
 use super::Agent;
 use crate::delivery::{
     Allocation, ClaimError, CycleView, Delivery, DeliveryTime, Grant, ReportError, compute_share_limit,
-    list_holders,
+    get_cycle_bounds_ms, list_holders,
 };
 use crate::protocol::Protocol;
 use crate::{Answer, Instant, NodeId};
@@ -28,6 +28,12 @@ impl Agent {
         let neighbors = runtime.transport.forwarder.detector.neighbors.as_slice();
         CycleView {
             cycle,
+            bounds_ms: get_cycle_bounds_ms(runtime.environment.mesh.get_policy(), cycle),
+            times: [runtime.environment.now, runtime.environment.get_cycle_start()],
+            manifest_version: answer
+                .map_or(self.get_mesh(), |_| self.get_binding_mesh())
+                .get_manifest()
+                .version,
             confirmed_round: participant.client.get_confirmed_round(),
             allocation: answer.map(|answer| Allocation {
                 round: answer.round,
@@ -86,7 +92,7 @@ impl Agent {
         deliveries.claim_cycle(store, context, (claim_id, cycle), limit)
     }
 
-    /// Reports the final `volume` of the claim `claim_id`, or of a delivery without a claim under a new id. Repeat the call
+    /// Reports the final `volume` of the claim `claim_id`, or of outage water with its age under a new id. Repeat the call
     /// after each write until it is ready.
     pub fn report_delivery(
         &mut self,
@@ -97,7 +103,8 @@ impl Agent {
     ) -> Result<Poll<Delivery>, ReportError> {
         let Protocol { runtime, deliveries, .. } = &mut self.protocol;
         runtime.environment.now = now;
-        let context = (runtime.environment.mesh.get_policy(), runtime.environment.get_mesh_time());
+        let mesh = &runtime.environment.mesh;
+        let context = (mesh.get_manifest().version, mesh.get_policy(), runtime.environment.get_mesh_time());
         deliveries.report_delivery(&mut runtime.store, context, (claim_id, volume), time)
     }
 

@@ -53,6 +53,26 @@ struct Download {
 pub(crate) struct Downloads {
     downloads: BTreeMap<(PartKey, NodeId), Download>,
     next_request_time: Option<Instant>,
+    /// For each [`Share`]: the request time that it has used, where an idle one saves none up.
+    used_times: [Duration; 3],
+}
+
+/// The kinds of parts that get equal shares of the requests, so that no backlog of one delays the others.
+#[derive(Clone, Copy)]
+enum Share {
+    Health,
+    Reports,
+    Rounds,
+}
+
+impl Share {
+    fn for_part(key: PartKey) -> Self {
+        match key.region {
+            Some(PartKey::HEALTH_REGION | PartKey::HEALTH_PAGE_REGION | PartKey::STEP_REGION) => Self::Health,
+            _ if key.has_reports() => Self::Reports,
+            _ => Self::Rounds,
+        }
+    }
 }
 
 /// Returns the most chunks that an honest holder's part `key` has.
@@ -165,7 +185,8 @@ impl Downloads {
         self.downloads.values().flat_map(|download| download.chunks.list_requests()).count()
     }
 
-    /// Requests the next chunk, if one is due: of the newest cycle, from its parts in turn, and then of delivery reports.
+    /// Requests the next chunk, if one is due: of the current cycle, or else of the [`Share`] that has had least. Within
+    /// that, the newest cycle comes first, and its parts take turns.
     pub fn advance_downloads(&mut self, runtime: &mut Runtime, outcomes: &Outcomes) {
         if self.downloads.is_empty()
             || self.expire_requests(runtime) >= MAX_OUTSTANDING_COUNT
@@ -177,8 +198,13 @@ impl Downloads {
             self.downloads.iter_mut().filter_map(|(key, Download { chunks, chunk_count, .. })| {
                 Some((*key, (0..*chunk_count).find(|index| chunks.needs_request(*index))?, chunks))
             });
-        if let Some(((key, holder), index, chunks)) = unrequested
-            .min_by_key(|((key, _), index, _)| (Reverse((!key.has_reports()).then_some(key.cycle)), *index))
+        let current_cycle = runtime.environment.get_cycle_position().cycle;
+        let rank_part = |key: PartKey| {
+            let (cycle, share) = ((!key.has_reports()).then_some(key.cycle), Share::for_part(key) as usize);
+            ((cycle != Some(current_cycle)).then_some((self.used_times[share], share)), Reverse(cycle))
+        };
+        if let Some(((key, holder), index, chunks)) =
+            unrequested.min_by_key(|((key, _), index, _)| (rank_part(*key), *index))
             && self
                 .next_request_time
                 .is_none_or(|time| runtime.environment.poll_deadline(Timer::ChunkRateLimit, time))
@@ -192,7 +218,14 @@ impl Downloads {
                 Some(PartKey::HEALTH_REGION | PartKey::HEALTH_PAGE_REGION) => HEALTH_PARTS_PER_CHUNK,
                 _ => 1,
             };
-            self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh) / divisor);
+            let interval = get_chunk_interval(&environment.mesh) / divisor;
+            self.next_request_time = Some(environment.now + interval);
+            if key.has_reports() || key.cycle != current_cycle {
+                let share = Share::for_part(key) as usize;
+                let used_time = self.used_times[share];
+                self.used_times = self.used_times.map(|other| other.saturating_sub(used_time));
+                self.used_times[share] = interval;
+            }
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));
         }

@@ -9,7 +9,7 @@ mod store;
 
 pub use self::download::PartStatus;
 pub(crate) use self::download::{Downloads, poll_pause};
-pub use self::log::{ArchiveWrite, StoredArchive};
+pub use self::log::{ArchiveWrite, LogKind, StoredArchive};
 pub(crate) use self::store::Archive;
 use crate::Mesh;
 use crate::manifest::Medium;

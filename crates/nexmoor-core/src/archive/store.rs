@@ -10,11 +10,11 @@ use alloc::vec::Vec;
 use super::binding::BindingLog;
 use super::log::{LogEntry, decode_entries, encode_entry};
 use super::{
-    ArchiveWrite, CHUNK_BYTES, MAX_ARCHIVE_BYTES, MAX_FORMER_MANIFEST_BYTES, MAX_MANIFEST_COUNT,
+    ArchiveWrite, CHUNK_BYTES, LogKind, MAX_ARCHIVE_BYTES, MAX_FORMER_MANIFEST_BYTES, MAX_MANIFEST_COUNT,
     RETENTION_TIME, StoredArchive, get_chunk_interval,
 };
 use crate::crypto::encode_value;
-use crate::delivery::{Replica, get_write_interval};
+use crate::delivery::{Accounts, History, Replica, get_write_interval};
 use crate::environment::Environment;
 use crate::health::Health;
 use crate::manifest::SignedManifest;
@@ -42,6 +42,7 @@ pub(crate) struct Archive {
     capture: RoundCapture,
     pub binding: BindingLog,
     pub replica: Replica,
+    history: History,
     /// The running manifest, and whether the driver has taken it.
     running_manifest: Option<(Arc<SignedManifest>, bool)>,
     /// Oldest first, each with its expiry.
@@ -75,8 +76,9 @@ impl Archive {
         }
     }
 
-    /// Stores the parts of the binding rounds that have become complete or have been replaced.
+    /// Stores the parts of the binding rounds that have become complete or have been replaced, and the device's older entries.
     pub fn store_rounds(&mut self, runtime: &Runtime, computations: &Computations) {
+        self.history.build_pages(&runtime.environment, &runtime.get_device_state().accounts);
         let now = runtime.environment.now;
         for part in self.capture.poll_parts(runtime, computations) {
             self.provisional_parts.remove(&part.key);
@@ -123,16 +125,18 @@ impl Archive {
 
     /// Adds what earlier boots have written. It expires [`RETENTION_TIME`] from now, since the clock may have been reset.
     pub fn restore_archive(&mut self, environment: &Environment, mut stored: StoredArchive) {
-        let mut changes = Vec::new();
-        for entry in decode_entries(environment, &mut stored.log) {
+        let (mut changes, mut format1_changes) = (Vec::new(), Vec::new());
+        for entry in stored.logs.iter_mut().flat_map(|log| decode_entries(environment, log)) {
             match entry {
                 LogEntry::Part(part) => self.insert_part(environment.now, part, true),
                 LogEntry::Reserved => {}
                 LogEntry::Binding(binding) => self.binding.restored = Some(binding),
+                LogEntry::Format1Replica(change) => format1_changes.push(change),
                 LogEntry::Replica(change) => changes.push(change),
+                LogEntry::History(page) => self.history.insert_page(environment, page),
             }
         }
-        self.replica.restore_changes(environment.now, changes);
+        self.replica.restore_changes(environment.get_mesh_time(), changes, format1_changes);
         stored
             .manifests
             .into_iter()
@@ -157,7 +161,22 @@ impl Archive {
     }
 
     /// Returns what has changed since the previous call, whose write must have ended.
-    pub fn poll_write(&mut self, environment: &Environment) -> Option<ArchiveWrite> {
+    pub fn poll_write(&mut self, environment: &Environment, accounts: &mut Accounts) -> Option<ArchiveWrite> {
+        let build_write = |kind, entries: Vec<LogEntry>| {
+            let bytes = Vec::from_iter(entries.iter().flat_map(|entry| encode_entry(environment, entry)));
+            (!bytes.is_empty()).then_some(ArchiveWrite::Log(kind, bytes))
+        };
+        let pages = self.history.take_unsaved_pages(accounts);
+        if let Some(write) = build_write(LogKind::History, pages.into_iter().map(LogEntry::History).collect())
+        {
+            return Some(write);
+        }
+        let changes = self.replica.take_changes(environment.now, get_write_interval(&environment.mesh));
+        if let Some(write) =
+            build_write(LogKind::Reports, changes.into_iter().map(LogEntry::Replica).collect())
+        {
+            return Some(write);
+        }
         let mut entries = Vec::from_iter(self.binding.unsaved.take().map(LogEntry::Binding));
         entries.extend(core::mem::take(&mut self.provisional_parts).into_values().map(LogEntry::Part));
         if core::mem::take(&mut self.has_unsaved_parts) {
@@ -166,30 +185,27 @@ impl Archive {
                 entries.push(LogEntry::Part(part.content.clone()));
             }
         }
-        let changes = self.replica.take_changes(environment.now, get_write_interval(&environment.mesh));
-        entries.extend(changes.into_iter().map(LogEntry::Replica));
-        if !entries.is_empty() {
-            let mut bytes = Vec::from_iter(entries.iter().flat_map(|entry| encode_entry(environment, entry)));
-            let rewrites = self.replica.list_rewrites(environment.now, bytes.len()).into_iter();
-            bytes.extend(rewrites.flat_map(|change| encode_entry(environment, &LogEntry::Replica(change))));
-            return Some(ArchiveWrite::Log(bytes));
+        if let Some(write) = build_write(LogKind::Rounds, entries) {
+            return Some(write);
         }
         let (manifest, is_saved) = self.running_manifest.as_mut()?;
         (!core::mem::replace(is_saved, true)).then(|| ArchiveWrite::Manifest(manifest.clone()))
     }
 
     /// Returns the part `key`.
-    pub fn find_part(
-        &self,
-        environment: &Environment,
-        health: &Health,
-        key: PartKey,
-    ) -> Option<Cow<'_, [u8]>> {
+    pub fn find_part(&mut self, runtime: &Runtime, health: &Health, key: PartKey) -> Option<Cow<'_, [u8]>> {
+        let environment = &runtime.environment;
         if let Some(bytes) = health.find_part(environment, key) {
             return Some(bytes.into());
         }
         if key.region == Some(PartKey::REPORT_INDEX_REGION) {
-            return Some(encode_value(&self.replica.build_index_page(key.cycle)).into());
+            let schedule = (environment.get_mesh_time(), environment.mesh.get_policy().period);
+            return Some(encode_value(&self.replica.read_index_page(key.cycle, schedule)).into());
+        }
+        if key.region == Some(PartKey::HISTORY_REGION) {
+            let reports =
+                self.history.sign_reports(environment, &runtime.get_device_state().accounts, key.cycle);
+            return Some(encode_value(&reports).into());
         }
         if key.region == Some(PartKey::REPORT_REGION) {
             return Some(encode_value(&self.replica.select_reports(key.cycle)).into());
@@ -214,7 +230,7 @@ impl Archive {
             return;
         }
         self.budget_time = Some(budget_time + interval);
-        let part = self.find_part(&runtime.environment, health, key).unwrap_or_default();
+        let part = self.find_part(runtime, health, key).unwrap_or_default();
         let mut chunks = part.chunks(CHUNK_BYTES);
         let (chunk_count, bytes) = (chunks.len() as u16, chunks.nth(index.into()).unwrap_or_default().into());
         runtime.send_reply(requester, &Item::Chunk(Chunk { key, index, chunk_count, bytes }));

@@ -1,44 +1,71 @@
 //! The durable record of claims and deliveries. It is part of the stored state.
 //!
-//! Invariant: a boot appends only to its own account, so an older disk never lowers or repeats a total. A delivered
-//! volume stays in its account's total until replicas hold that total.
+//! Invariant: an entry leaves the state only once the replicas or the device's own history hold it.
 
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::report::{MAX_MISSED_COUNT, MAX_REPORT_ENTRY_COUNT, add_volumes};
-use super::{ClaimHash, DeliveryReport, Entry, Event, KeyPrefix};
+use super::report::{GRANT_ID, MAX_MISSED_COUNT, MAX_REPORT_ENTRY_COUNT};
+use super::{ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, Sequences, format1};
 use crate::Round;
 
-/// Replicated entries are kept up to this number, to recognize a client's retries.
-const RECENT_ENTRY_COUNT: usize = 64;
-/// Beyond this number, the oldest entries are dropped although they are not replicated. Their volume stays in the total.
-const MAX_ENTRY_COUNT: usize = 512;
-/// The most boots with a volume that is not replicated.
-pub const MAX_ACCOUNT_COUNT: usize = 256;
+/// The latest claims that are remembered to recognize a client's retries, and as many deliveries of outage water.
+const RECEIPT_COUNT: usize = 32;
+/// Beyond this number, an entry that either the replicas or the history hold is dropped.
+pub const MAX_ENTRY_COUNT: usize = 512;
 
-/// The latest entries of one boot.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Account {
-    boot: [u8; 6],
-    first_cycle: u64,
-    first_index: u32,
-    previous_total: f64,
-    /// Not empty.
-    entries: Vec<Entry>,
-    /// The index after the last entry that replicas hold.
-    replicated_end: u32,
+/// An entry with its position on the disk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct NumberedEntry {
+    pub boot: [u8; 6],
+    pub previous_sequence: u64,
+    pub sequence: u64,
+    pub entry: Entry,
 }
 
-impl Account {
-    fn count_replicated(&self) -> usize {
-        (self.replicated_end.saturating_sub(self.first_index) as usize).min(self.entries.len())
-    }
+/// Returns the consecutive `entries` of `boot`, which follow the one with `sequence`, with their positions.
+pub(super) fn number_entries(
+    (boot, mut sequence): ([u8; 6], u64),
+    entries: impl IntoIterator<Item = Entry>,
+) -> impl Iterator<Item = NumberedEntry> {
+    entries.into_iter().map(move |entry| {
+        let previous_sequence = sequence;
+        sequence = entry.compute_sequence(sequence);
+        NumberedEntry { boot, previous_sequence, sequence, entry }
+    })
+}
 
-    fn has_unreplicated_volume(&self) -> bool {
-        self.count_replicated() < self.entries.len() && add_volumes(self.previous_total, &self.entries) > 0.0
-    }
+/// Returns the reports of the first [`MAX_REPORT_ENTRY_COUNT`] of `entries`: one for each consecutive run of one boot.
+pub(super) fn build_reports(
+    device: KeyPrefix,
+    entries: impl Iterator<Item = NumberedEntry>,
+) -> Vec<DeliveryReport> {
+    let entries = Vec::from_iter(entries.take(MAX_REPORT_ENTRY_COUNT));
+    let runs = entries
+        .chunk_by(|first, second| first.boot == second.boot && first.sequence == second.previous_sequence);
+    let build_report = |run: &[NumberedEntry]| {
+        let (first, last) = (run[0], run[run.len() - 1]);
+        let sequences =
+            Sequences { previous: first.previous_sequence, first: first.sequence, last: last.sequence };
+        DeliveryReport {
+            device,
+            boot: first.boot,
+            sequences,
+            entries: run.iter().map(|own| own.entry).collect(),
+        }
+    };
+    runs.map(build_report).collect()
+}
+
+/// The latest entries of one boot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Account {
+    boot: [u8; 6],
+    /// Of the entry before `entries`.
+    previous_sequence: u64,
+    /// Not empty.
+    entries: Vec<Entry>,
 }
 
 /// The latest grant of this disk.
@@ -51,103 +78,210 @@ pub(super) struct StoredClaim {
     pub granted: f64,
 }
 
+/// What the agent has replied to one `claim_id`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub id: ClaimHash,
+    pub cycle: u64,
+    /// `None` for outage water.
+    pub granted: Option<f64>,
+    pub delivered: Option<f64>,
+    /// For outage water: its Unix time. It is `None` in a receipt of [`format1`].
+    pub time_ms: Option<u64>,
+    /// See [`Entry::manifest_version`].
+    pub manifest_version: u32,
+    /// Whether its claim is an entry of [`format1`], whose id the delivery must repeat.
+    pub has_format1_entry: bool,
+}
+
+impl Receipt {
+    /// Returns the id in the entry of its delivery.
+    pub fn get_entry_id(&self) -> ClaimHash {
+        if self.granted.is_some() && !self.has_format1_entry { GRANT_ID } else { self.id }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Accounts {
     /// The cycle in which this disk was last in use, and the round from which it knows every grant.
     pub(super) open_mark: Option<(u64, Round)>,
     pub(super) latest_claim: Option<StoredClaim>,
     /// Oldest first.
+    receipts: Vec<Receipt>,
+    /// Oldest first.
     accounts: Vec<Account>,
+    /// The sequence numbers of the latest entry, and of those up to which the replicas and the history are complete.
+    last_sequence: u64,
+    replicated_sequence: u64,
+    archived_sequence: u64,
+    /// The accounts of an earlier release, until the replicas hold them.
+    format1_accounts: Vec<format1::Account>,
+}
+
+impl From<format1::Accounts> for Accounts {
+    fn from(format1::Accounts { open_mark, latest_claim, mut accounts }: format1::Accounts) -> Self {
+        let mut converted = Self { open_mark, latest_claim, ..Self::default() };
+        let entries = accounts.iter().flat_map(|account| account.entries.iter().copied());
+        let latest = latest_claim.map(|StoredClaim { id, cycle, granted, .. }| format1::Entry {
+            cycle,
+            event: Event::Claimed { id, granted },
+        });
+        for format1::Entry { cycle, event } in entries.chain(latest) {
+            let (id, granted, delivered) = match event {
+                Event::Claimed { id, granted } => (id, Some(granted), None),
+                Event::Delivered { id, volume } => (id, None, Some(volume)),
+                _ => continue,
+            };
+            let known = converted.find_receipt(id);
+            let granted = granted.or(known.and_then(|receipt| receipt.granted));
+            let delivered = delivered.or(known.and_then(|receipt| receipt.delivered));
+            converted.insert_receipt(Receipt {
+                id,
+                cycle,
+                granted,
+                delivered,
+                has_format1_entry: true,
+                ..Receipt::default()
+            });
+        }
+        accounts.retain(format1::Account::has_backlog);
+        Self { format1_accounts: accounts, ..converted }
+    }
 }
 
 impl Accounts {
-    /// Returns the kept entries, oldest first.
-    pub(super) fn list_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.accounts.iter().flat_map(|account| &account.entries)
+    pub(super) fn list_receipts(&self) -> &[Receipt] {
+        &self.receipts
     }
 
-    pub(super) fn list_unreplicated_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.accounts.iter().flat_map(|account| &account.entries[account.count_replicated()..])
+    pub(super) fn find_receipt(&self, id: ClaimHash) -> Option<Receipt> {
+        self.receipts.iter().find(|receipt| receipt.id == id).copied()
     }
 
-    /// Returns whether `boot` may add a volume.
-    pub(super) fn has_room(&self, boot: [u8; 6]) -> bool {
-        let others = self.accounts.iter().filter(|account| account.boot != boot);
-        others.filter(|account| account.has_unreplicated_volume()).count() < MAX_ACCOUNT_COUNT
+    /// Adds `receipt`, or replaces the one with its id.
+    pub(super) fn insert_receipt(&mut self, receipt: Receipt) {
+        match self.receipts.iter_mut().find(|other| other.id == receipt.id) {
+            Some(other) => *other = receipt,
+            None => self.receipts.push(receipt),
+        }
+        let is_same_kind = |other: &Receipt| other.granted.is_some() == receipt.granted.is_some();
+        if self.receipts.iter().filter(|other| is_same_kind(other)).count() > RECEIPT_COUNT
+            && let Some(index) = self.receipts.iter().position(is_same_kind)
+        {
+            self.receipts.remove(index);
+        }
     }
 
+    /// Returns the kept entries after the one with `sequence`, oldest first.
+    pub(super) fn list_entries(&self, sequence: u64) -> impl Iterator<Item = NumberedEntry> {
+        let accounts = self.accounts.iter().filter(move |_| sequence < self.last_sequence);
+        accounts
+            .flat_map(|own| number_entries((own.boot, own.previous_sequence), own.entries.iter().copied()))
+            .filter(move |numbered| numbered.sequence > sequence)
+    }
+
+    /// Returns those of [`Self::list_entries`] that no later cycle extends.
+    pub(super) fn list_final_entries(&self, sequence: u64) -> impl Iterator<Item = NumberedEntry> {
+        self.list_entries(sequence).filter(|numbered| {
+            numbered.sequence < self.last_sequence || !matches!(numbered.entry.event, Event::Missed { .. })
+        })
+    }
+
+    pub(super) fn get_replicated_sequence(&self) -> u64 {
+        self.replicated_sequence
+    }
+
+    pub(super) fn get_archived_sequence(&self) -> u64 {
+        self.archived_sequence
+    }
+
+    /// Returns whether the replicas lack some entries.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.replicated_sequence < self.last_sequence || self.has_format1_backlog()
+    }
+
+    pub(super) fn has_format1_backlog(&self) -> bool {
+        !self.format1_accounts.is_empty()
+    }
+
+    /// Returns whether a further delivery may be added.
+    pub(super) fn has_room(&self) -> bool {
+        self.list_entries(self.replicated_sequence.max(self.archived_sequence)).count() < MAX_ENTRY_COUNT
+    }
+
+    /// Appends `entry` to the account of `boot`. Without room, it is omitted unless it is a delivery, which leaves its
+    /// cycle unconfirmed.
     pub(super) fn append_entry(&mut self, boot: [u8; 6], entry: Entry) {
+        if !matches!(entry.event, Event::Delivered { .. }) && !self.has_room() {
+            return;
+        }
+        let previous_sequence = self.last_sequence;
+        self.last_sequence = entry.compute_sequence(previous_sequence);
         match self.accounts.last_mut().filter(|account| account.boot == boot) {
             Some(account) => account.entries.push(entry),
-            None => self.accounts.push(Account {
-                boot,
-                first_cycle: entry.cycle,
-                entries: Vec::from([entry]),
-                ..Account::default()
-            }),
+            None => self.accounts.push(Account { boot, previous_sequence, entries: Vec::from([entry]) }),
         }
         self.drop_old_entries();
     }
 
-    /// Adds `cycle` to the last entry of `boot` if that is an [`Event::Missed`] up to `cycle` with an index from
-    /// `min_index` on, and otherwise appends one.
-    pub(super) fn append_missed_cycle(&mut self, boot: [u8; 6], cycle: u64, min_index: u32) {
+    /// Extends the last entry of `boot` by `missed`, an [`Event::Missed`] of one cycle, if that entry is one up to this
+    /// cycle with a sequence number above `signed_sequence`. Otherwise it appends `missed`.
+    pub(super) fn append_missed_cycle(&mut self, boot: [u8; 6], missed: Entry, signed_sequence: u64) {
         if let Some(account) = self.accounts.last_mut().filter(|account| account.boot == boot)
-            && account.first_index as usize + account.entries.len() > min_index as usize
-            && let Some(Entry { cycle: first, event: Event::Missed { cycle_count } }) =
+            && self.last_sequence > signed_sequence
+            && let Some(Entry { cycle, end_ms, event: Event::Missed { cycle_count }, .. }) =
                 account.entries.last_mut()
-            && first.checked_add((*cycle_count).into()) == Some(cycle)
+            && (cycle.checked_add((*cycle_count).into()), *end_ms) == (Some(missed.cycle), missed.start_ms)
             && *cycle_count < MAX_MISSED_COUNT
         {
-            *cycle_count += 1;
+            (*cycle_count, *end_ms) = (*cycle_count + 1, missed.end_ms);
         } else {
-            self.append_entry(boot, Entry { cycle, event: Event::Missed { cycle_count: 1 } });
+            self.append_entry(boot, missed);
         }
     }
 
     fn drop_old_entries(&mut self) {
-        let mut entry_count = self.list_entries().count();
-        let last_index = self.accounts.len().saturating_sub(1);
-        for (max_count, drops_unreplicated) in [(RECENT_ENTRY_COUNT, false), (MAX_ENTRY_COUNT, true)] {
-            // The retries of a client concern the latest entries, whether or not those are replicated.
-            let mut later_count = entry_count;
-            for (index, account) in self.accounts.iter_mut().enumerate() {
-                let length = account.entries.len();
-                let kept_count = usize::from(index == last_index || account.has_unreplicated_volume());
-                let (excess_count, droppable_count) = if drops_unreplicated {
-                    (entry_count.saturating_sub(max_count), length)
-                } else {
-                    (later_count.saturating_sub(max_count), account.count_replicated())
-                };
-                let count = excess_count.min(droppable_count).min(length.saturating_sub(kept_count));
-                account.previous_total = add_volumes(account.previous_total, &account.entries[..count]);
-                account.first_index = account.first_index.saturating_add(count as u32);
-                account.entries.drain(..count);
-                (entry_count, later_count) = (entry_count - count, later_count - length);
+        let mut entry_count: usize = self.accounts.iter().map(|account| account.entries.len()).sum();
+        while let Some(account) = self.accounts.first_mut()
+            && let Some(entry) = account.entries.first()
+        {
+            let sequence = entry.compute_sequence(account.previous_sequence);
+            let copies = [self.replicated_sequence, self.archived_sequence].map(|end| sequence <= end);
+            if copies != [true; 2] && (entry_count <= MAX_ENTRY_COUNT || !copies.contains(&true)) {
+                break;
             }
+            account.entries.remove(0);
+            // A recorder fetches from the history what the replicas never get.
+            (account.previous_sequence, self.replicated_sequence) =
+                (sequence, self.replicated_sequence.max(sequence));
+            entry_count -= 1;
+            self.accounts.retain(|account| !account.entries.is_empty());
         }
-        self.accounts.retain(|account| !account.entries.is_empty());
     }
 
-    /// Returns the next report of each account that has unreplicated entries, oldest first.
-    pub(super) fn list_next_reports(&self, device: KeyPrefix) -> impl Iterator<Item = DeliveryReport> {
-        self.accounts.iter().filter_map(move |account| {
-            let (replicated, entries) = account.entries.split_at(account.count_replicated());
-            (!entries.is_empty()).then(|| DeliveryReport {
-                device,
-                boot: account.boot,
-                first_cycle: account.first_cycle,
-                first_index: account.first_index.saturating_add(replicated.len() as u32),
-                previous_total: add_volumes(account.previous_total, replicated),
-                entries: entries.iter().copied().take(MAX_REPORT_ENTRY_COUNT).collect(),
-            })
-        })
+    /// Returns the next report of each account of an earlier release, oldest first.
+    pub(super) fn list_format1_reports(&self, device: KeyPrefix) -> impl Iterator<Item = format1::Report> {
+        self.format1_accounts.iter().filter_map(move |account| account.build_next_report(device))
     }
 
-    pub(super) fn mark_replicated(&mut self, report: &DeliveryReport) {
-        if let Some(account) = self.accounts.iter_mut().find(|account| account.boot == report.boot) {
-            account.replicated_end = account.replicated_end.max(report.get_end_index());
+    pub(super) fn mark_format1_replicated(&mut self, report: &format1::Report) {
+        self.format1_accounts.iter_mut().for_each(|account| account.mark_replicated(report));
+        self.format1_accounts.retain(format1::Account::has_backlog);
+    }
+
+    /// Notes that the replicas hold the report with `sequences`. Returns false if they may lack earlier entries.
+    pub(super) fn mark_replicated(&mut self, sequences: Sequences) -> bool {
+        let is_consecutive = sequences.previous <= self.replicated_sequence;
+        if is_consecutive {
+            self.replicated_sequence = self.replicated_sequence.max(sequences.last);
+            self.drop_old_entries();
         }
+        is_consecutive
+    }
+
+    /// Notes that the history is durable up to the entry with `sequence`.
+    pub(super) fn mark_archived(&mut self, sequence: u64) {
+        self.archived_sequence = self.archived_sequence.max(sequence);
         self.drop_old_entries();
     }
 }

@@ -2,20 +2,21 @@
 //!
 //! Invariant: a cycle is granted only by a boot that knows every earlier grant of its round. That is a boot which was
 //! confirmed no later than that round, since no earlier boot can have seen it, or one whose disk such a boot has marked
-//! in the same cycle. The caller replies only once the [`Accounts`] are durable.
+//! in the same cycle. So does a boot that has run since before the cycle began, although a fault has delayed its
+//! confirmation. The caller replies only once the [`Accounts`] are durable.
 
-use core::ops::RangeInclusive;
-
-use super::accounts::{Accounts, MAX_ACCOUNT_COUNT, StoredClaim};
+use super::accounts::{Accounts, MAX_ENTRY_COUNT, Receipt, StoredClaim};
+use super::report::GRANT_ID;
 use super::{ClaimHash, Entry, Event, MAX_VOLUME};
-use crate::Round;
 use crate::crypto::Digest;
+use crate::manifest::Policy;
 use crate::time::Duration;
+use crate::{Instant, Round};
 
 /// The most bytes in a `claim_id`.
 pub const MAX_CLAIM_ID_BYTES: usize = 128;
 /// An older delivery without a claim is refused, since its time must be wrong and no export would show it.
-pub(super) const MAX_DELIVERY_AGE: Duration = Duration::from_secs(365 * 86_400);
+const MAX_DELIVERY_AGE: Duration = Duration::from_secs(365 * 86_400);
 
 /// The permission to deliver in one cycle.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -73,9 +74,11 @@ pub enum ClaimError {
 /// When a delivery took place. The cycle of a claim that the agent remembers takes precedence.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DeliveryTime {
-    /// In this cycle.
+    /// Under a claim, in its cycle.
+    Claim,
+    /// Under a claim of this cycle.
     Cycle(u64),
-    /// This long ago.
+    /// This long ago. It declares outage water if the agent knows no claim with its id.
     Age(Duration),
 }
 
@@ -98,11 +101,14 @@ pub enum ReportError {
     InvalidClaimId(usize),
     #[error("delivered is {0}; it must be from 0 to {MAX_VOLUME:e}")]
     InvalidVolume(f64),
-    #[error("cycle is {cycle}, which is after the current cycle {current_cycle}")]
-    FutureCycle { cycle: u64, current_cycle: u64 },
+    #[error(
+        "the agent has granted no claim with this claim_id among its latest 32, or has lost its disk since; repeat the \
+         report with the claim_id of the grant, or declare water without a claim by passing age_s"
+    )]
+    UnknownClaim,
     #[error(
         "the delivery is dated to cycle {cycle}, over 365 days before the current cycle {current_cycle}; pass the \
-         grant's cycle, or the seconds since the delivery as age_s"
+         seconds since the delivery as age_s"
     )]
     ExpiredCycle { cycle: u64, current_cycle: u64 },
     #[error(
@@ -111,8 +117,8 @@ pub enum ReportError {
     )]
     Conflict { cycle: u64, volume: f64 },
     #[error(
-        "the reports of {MAX_ACCOUNT_COUNT} earlier boots have reached no other device; repeat this one when the mesh is \
-         reachable"
+        "{MAX_ENTRY_COUNT} earlier entries have reached no other device, and the archive files cannot be written; repeat \
+         this report when the mesh is reachable or the disk has room"
     )]
     BacklogFull,
     #[error("the report cannot be written to the data directory; repeat it with the same claim_id")]
@@ -132,6 +138,12 @@ pub(crate) struct Allocation {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CycleView {
     pub cycle: u64,
+    /// The Unix times at which it starts and ends, in milliseconds.
+    pub bounds_ms: [u64; 2],
+    /// The present time, and the time at which the cycle started.
+    pub times: [Instant; 2],
+    /// The manifest of its binding round, or without one the running manifest.
+    pub manifest_version: u32,
     /// The round that has confirmed this boot.
     pub confirmed_round: Option<Round>,
     pub allocation: Option<Allocation>,
@@ -141,10 +153,19 @@ pub(crate) struct CycleView {
     pub is_unallocated: bool,
 }
 
+impl CycleView {
+    fn build_entry(&self, event: Event) -> Entry {
+        let Self { cycle, bounds_ms: [start_ms, end_ms], manifest_version, .. } = *self;
+        Entry { cycle, start_ms, end_ms, manifest_version, event }
+    }
+}
+
 /// What this boot has seen of one cycle.
 #[derive(Clone, Copy, Default)]
 struct CycleProgress {
     cycle: u64,
+    /// The latest one.
+    view: CycleView,
     /// Whether this boot was confirmed before the cycle began, so that no other boot has run in it.
     is_exclusive: bool,
     was_grantable: bool,
@@ -159,24 +180,14 @@ pub(crate) fn hash_claim_id(claim_id: &str) -> Result<ClaimHash, usize> {
     is_valid.then(|| Digest::compute("claim id", claim_id).to_prefix()).ok_or(claim_id.len())
 }
 
-/// Returns the cycle and the volume of the claim `id`.
-fn find_claim(accounts: &Accounts, id: ClaimHash) -> Option<(u64, f64)> {
-    let latest =
-        accounts.latest_claim.filter(|claim| claim.id == id).map(|claim| (claim.cycle, claim.granted));
-    latest.or_else(|| {
-        accounts.list_entries().find_map(|entry| match entry.event {
-            Event::Claimed { id: other, granted } if other == id => Some((entry.cycle, granted)),
-            _ => None,
-        })
-    })
-}
-
-/// Returns the cycle and the volume of the delivery `id`.
-fn find_delivery(accounts: &Accounts, id: ClaimHash) -> Option<(u64, f64)> {
-    accounts.list_entries().find_map(|entry| match entry.event {
-        Event::Delivered { id: other, volume } if other == id => Some((entry.cycle, volume)),
-        _ => None,
-    })
+/// Returns whether a client has reported water in the cycle of `view`. Outage water counts by its time, since its device
+/// may have numbered the cycles under a former schedule.
+fn has_reported_water(accounts: &Accounts, view: &CycleView) -> bool {
+    let is_in_cycle = |receipt: &&Receipt| match receipt.time_ms {
+        Some(time_ms) => (view.bounds_ms[0]..view.bounds_ms[1]).contains(&time_ms),
+        None => receipt.cycle == view.cycle,
+    };
+    accounts.list_receipts().iter().filter(is_in_cycle).any(|receipt| receipt.delivered > Some(0.0))
 }
 
 /// Returns whether `accounts` know every grant of `round`, as the binding round of `cycle`.
@@ -184,12 +195,40 @@ fn knows_grants(accounts: &Accounts, cycle: u64, round: Round) -> bool {
     accounts.open_mark.is_some_and(|(open_cycle, first_round)| open_cycle == cycle && first_round <= round)
 }
 
+/// Returns the Unix times at which `cycle` starts and ends, in milliseconds.
+pub(crate) fn get_cycle_bounds_ms(policy: &Policy, cycle: u64) -> [u64; 2] {
+    [cycle, cycle.saturating_add(1)]
+        .map(|cycle| policy.get_cycle_start(cycle).as_micros().div_ceil(1000) as u64)
+}
+
+/// Returns the Unix time of water that has flowed `age` before `mesh_time`.
+fn date_outage_water(
+    accounts: &Accounts,
+    (policy, mesh_time): (&Policy, Duration),
+    age: Duration,
+) -> Result<Duration, ReportError> {
+    let find_cycle = |age| policy.locate_cycle(mesh_time.saturating_sub(age)).0;
+    let current_cycle = find_cycle(Duration::ZERO);
+    match accounts.open_mark {
+        // A clock that has restarted from 1970 would date the delivery before every ledger.
+        Some((cycle, _)) if cycle > current_cycle => {
+            Ok(Duration::from_millis(get_cycle_bounds_ms(policy, cycle)[0]))
+        }
+        _ if find_cycle(age) < find_cycle(MAX_DELIVERY_AGE) => {
+            Err(ReportError::ExpiredCycle { cycle: find_cycle(age), current_cycle })
+        }
+        _ => Ok(Duration::from_millis(mesh_time.saturating_sub(age).as_millis() as u64)),
+    }
+}
+
 /// The state of one boot.
 #[derive(Default)]
 pub(crate) struct Claims {
     pub(super) boot: [u8; 6],
-    /// The index after this boot's last entry that has been signed.
-    pub(super) signed_end: u32,
+    /// The highest sequence number of an entry that this boot has signed.
+    pub(super) signed_sequence: u64,
+    /// When this boot first observed a cycle.
+    start_time: Option<Instant>,
     progress: Option<CycleProgress>,
 }
 
@@ -199,19 +238,30 @@ impl Claims {
     }
 
     fn close_cycle(&self, accounts: &mut Accounts, progress: CycleProgress) {
-        let CycleProgress { cycle, is_exclusive, was_grantable, was_offered, was_unallocated, .. } = progress;
+        let CycleProgress { cycle, view, is_exclusive, was_grantable, was_offered, was_unallocated, .. } =
+            progress;
         if is_exclusive && !was_offered && !was_unallocated {
-            accounts.append_missed_cycle(self.boot, cycle, self.signed_end);
+            let missed = view.build_entry(Event::Missed { cycle_count: 1 });
+            accounts.append_missed_cycle(self.boot, missed, self.signed_sequence);
         } else if (is_exclusive || was_grantable)
             && accounts.latest_claim.is_some_and(|claim| claim.cycle < cycle)
         {
-            accounts.append_entry(self.boot, Entry { cycle, event: Event::Unclaimed });
+            accounts.append_entry(self.boot, view.build_entry(Event::Unclaimed));
         }
     }
 
     /// Follows the cycle, marks it as open in `accounts`, and records its exceptions. Returns whether `accounts` have changed.
     pub fn observe_cycle(&mut self, accounts: &mut Accounts, view: &CycleView) -> bool {
-        let Some(confirmed_round) = view.confirmed_round else { return false };
+        let [now, cycle_start] = view.times;
+        let start_time = *self.start_time.get_or_insert(now);
+        let Some(mut confirmed_round) = view.confirmed_round else { return false };
+        // No earlier boot has run in this cycle. An empty disk does not rely on that, since the clocks may have been set back.
+        if self.progress.is_none()
+            && start_time < cycle_start
+            && accounts.open_mark.is_some_and(|(cycle, _)| cycle < view.cycle)
+        {
+            confirmed_round = Round(0);
+        }
         let (cycle, mut has_changed) = (view.cycle, false);
         let mut progress = match self.progress {
             Some(progress) if progress.cycle == cycle => progress,
@@ -228,13 +278,14 @@ impl Claims {
                 CycleProgress { cycle, is_exclusive, ..CycleProgress::default() }
             }
         };
+        progress.view = *view;
         progress.was_unallocated |= view.is_unallocated;
         progress.was_accusing |= view.is_accusing;
         if let Some(allocation) = view.allocation {
             if !core::mem::replace(&mut progress.was_offered, true)
                 && (allocation.is_absent || progress.was_accusing)
             {
-                accounts.append_entry(self.boot, Entry { cycle, event: Event::Offered });
+                accounts.append_entry(self.boot, view.build_entry(Event::Offered));
                 has_changed = true;
             }
             progress.was_grantable |= knows_grants(accounts, cycle, allocation.round);
@@ -252,23 +303,25 @@ impl Claims {
         (id, requested_cycle): (ClaimHash, Option<u64>),
         limit: Option<f64>,
     ) -> Result<(StoredClaim, bool), ClaimError> {
-        if let Some((cycle, _)) = find_delivery(accounts, id) {
-            return Err(ClaimError::AlreadyReported(cycle));
-        }
-        if let Some((cycle, _)) = find_claim(accounts, id) {
+        if let Some(receipt @ Receipt { cycle, .. }) = accounts.find_receipt(id) {
+            if receipt.delivered.is_some() {
+                return Err(ClaimError::AlreadyReported(cycle));
+            }
             let claim = accounts.latest_claim.as_mut().filter(|claim| claim.id == id);
             let claim = claim.ok_or(ClaimError::CycleEnded(cycle))?;
             // The lower grant is stored, so that a later input cannot raise it again. The ledger keeps the first one.
             let previous_volume = claim.granted;
             claim.granted = previous_volume.min(limit.unwrap_or(0.0));
-            return Ok((*claim, claim.granted < previous_volume));
+            let claim = *claim;
+            accounts.insert_receipt(Receipt { granted: Some(claim.granted), ..receipt });
+            return Ok((claim, claim.granted < previous_volume));
         }
         let cycle = requested_cycle.unwrap_or(view.cycle);
         if cycle < view.cycle {
             return Err(ClaimError::CycleEnded(cycle));
         }
         if accounts.latest_claim.is_some_and(|claim| claim.cycle == cycle)
-            || accounts.list_entries().any(|entry| entry.cycle == cycle && entry.get_volume() > 0.0)
+            || (cycle == view.cycle && has_reported_water(accounts, view))
         {
             return Err(ClaimError::AlreadyClaimed(cycle));
         }
@@ -285,39 +338,52 @@ impl Claims {
         let granted = share.min(limit).clamp(0.0, MAX_VOLUME);
         let claim = StoredClaim { id, cycle, round, allocated: share, granted };
         accounts.latest_claim = Some(claim);
-        accounts.append_entry(self.boot, Entry { cycle, event: Event::Claimed { id, granted } });
+        let manifest_version = view.manifest_version;
+        accounts.insert_receipt(Receipt {
+            id,
+            cycle,
+            granted: Some(granted),
+            manifest_version,
+            ..Receipt::default()
+        });
+        accounts.append_entry(self.boot, view.build_entry(Event::Claimed { id: GRANT_ID, granted }));
         Ok((claim, true))
     }
 
-    /// Records the delivery `id` of `volume`, in the cycle of its claim or else in `cycle`, which must be one of
-    /// `valid_cycles`. Returns it, and whether it is new.
+    /// Records the delivery `id` of `volume` at `mesh_time`, in the cycle of its claim or else at `time`. Returns it, and
+    /// whether it is new.
     pub(super) fn report_delivery(
         &self,
         accounts: &mut Accounts,
+        (manifest_version, policy, mesh_time): (u32, &Policy, Duration),
         (id, volume): (ClaimHash, f64),
-        cycle: u64,
-        valid_cycles: RangeInclusive<u64>,
+        time: DeliveryTime,
     ) -> Result<(Delivery, bool), ReportError> {
         if !(0.0..=MAX_VOLUME).contains(&volume) {
             return Err(ReportError::InvalidVolume(volume));
         }
-        let (claim, current_cycle) = (find_claim(accounts, id), *valid_cycles.end());
-        let build_delivery =
-            |cycle| Delivery { cycle, delivered: volume, granted: claim.map(|(_, granted)| granted) };
-        match find_delivery(accounts, id) {
-            Some((cycle, stored)) if stored == volume => return Ok((build_delivery(cycle), false)),
-            Some((cycle, volume)) => return Err(ReportError::Conflict { cycle, volume }),
-            None if claim.is_none() && cycle > current_cycle => {
-                return Err(ReportError::FutureCycle { cycle, current_cycle });
+        let receipt = match (accounts.find_receipt(id), time) {
+            (Some(receipt), _) => receipt,
+            (None, DeliveryTime::Claim | DeliveryTime::Cycle(_)) => return Err(ReportError::UnknownClaim),
+            (None, DeliveryTime::Age(age)) => {
+                let time = date_outage_water(accounts, (policy, mesh_time), age)?;
+                let (cycle, time_ms) = (policy.locate_cycle(time).0, Some(time.as_millis() as u64));
+                Receipt { id, cycle, time_ms, manifest_version, ..Receipt::default() }
             }
-            None if claim.is_none() && cycle < *valid_cycles.start() => {
-                return Err(ReportError::ExpiredCycle { cycle, current_cycle });
-            }
-            None if !accounts.has_room(self.boot) => return Err(ReportError::BacklogFull),
+        };
+        let Receipt { cycle, granted, manifest_version, .. } = receipt;
+        let delivery = Delivery { cycle, delivered: volume, granted };
+        match receipt.delivered {
+            Some(stored) if stored == volume => return Ok((delivery, false)),
+            Some(volume) => return Err(ReportError::Conflict { cycle, volume }),
+            None if !accounts.has_room() => return Err(ReportError::BacklogFull),
             None => {}
         }
-        let cycle = claim.map_or(cycle, |(cycle, _)| cycle);
-        accounts.append_entry(self.boot, Entry { cycle, event: Event::Delivered { id, volume } });
-        Ok((build_delivery(cycle), true))
+        let [start_ms, end_ms] =
+            receipt.time_ms.map_or_else(|| get_cycle_bounds_ms(policy, cycle), |time_ms| [time_ms; 2]);
+        let event = Event::Delivered { id: receipt.get_entry_id(), volume };
+        accounts.append_entry(self.boot, Entry { cycle, start_ms, end_ms, manifest_version, event });
+        accounts.insert_receipt(Receipt { delivered: Some(volume), ..receipt });
+        Ok((delivery, true))
     }
 }

@@ -7,9 +7,9 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use super::replica::{INDEX_PAGE_LENGTH, IndexPage, encode_selection};
+use super::replica::{INDEX_PAGE_LENGTH, IndexPage, TIME_CURSOR, encode_selection};
 use super::{ReportId, SignedReport};
-use crate::archive::PartStatus;
+use crate::archive::{PartStatus, RETENTION_TIME};
 use crate::crypto::decode_value;
 use crate::wire::PartKey;
 
@@ -33,8 +33,14 @@ enum Step {
 #[derive(Default)]
 struct Holder {
     generation: Option<[u8; 6]>,
-    /// The first serial number whose report may be unknown.
-    cursor: u64,
+    /// The first serial number whose report may be unknown, or `None` if the holder has listed none in this generation.
+    cursor: Option<u64>,
+    /// The reports that had arrived at this Unix time are known.
+    read_s: f64,
+    /// Of the latest page: [`IndexPage::overdue`].
+    overdue: Option<(u8, u64)>,
+    /// The earliest cycle in the unread reports, if some have waited for long.
+    backlog_cycle: Option<u64>,
     step: Step,
     /// When the latest page was requested.
     request_s: Option<f64>,
@@ -45,15 +51,24 @@ struct Holder {
 impl Holder {
     fn finish_page(&mut self, is_last: bool) {
         self.step = Step::Idle;
-        self.checked_s = if is_last { self.request_s } else { self.checked_s };
+        if is_last {
+            (self.checked_s, self.backlog_cycle) = (self.request_s, None);
+        }
+    }
+
+    /// Returns the start of the next page. The margin covers wrong clocks, and gives a new ledger the reports of the cycles
+    /// that the sites still hold.
+    fn get_cursor(&self, unix_s: f64) -> u64 {
+        self.cursor.unwrap_or(TIME_CURSOR + (self.read_s.min(unix_s) - RETENTION_TIME.as_secs_f64()) as u64)
     }
 
     fn handle_index(&mut self, page: Option<IndexPage>) {
         let is_valid = |page: &IndexPage| page.entries.is_sorted_by(|first, second| first.0 < second.0);
         let Some(page) = page.filter(is_valid) else { return self.finish_page(true) };
-        if self.generation.replace(page.generation) != Some(page.generation) && self.cursor > 0 {
-            self.cursor = 0;
+        if self.generation.replace(page.generation) != Some(page.generation) && self.cursor.is_some() {
+            self.cursor = None;
         } else {
+            self.overdue = page.overdue;
             self.step = Step::ReadReports { page: page.entries, requested: Vec::new() };
         }
     }
@@ -63,6 +78,8 @@ impl Holder {
 #[derive(Default)]
 pub struct ReportFetch {
     holders: BTreeMap<String, Holder>,
+    /// The initial [`Holder::read_s`].
+    start_s: f64,
     known_ids: BTreeSet<ReportId>,
     /// `known_ids`, oldest first.
     known_order: VecDeque<ReportId>,
@@ -78,6 +95,23 @@ fn decode_part<T: serde::de::DeserializeOwned>(status: PartStatus) -> Option<Opt
 }
 
 impl ReportFetch {
+    /// Returns a fetch that needs no report which its replicas had well before the Unix time `start_s`.
+    pub fn new(start_s: f64) -> Self {
+        Self { start_s, ..Self::default() }
+    }
+
+    /// Returns the earliest cycle of the reports that a holder has listed, that are overdue, and that have not arrived.
+    pub fn find_backlog_cycle(&self) -> Option<u64> {
+        self.holders.values().filter_map(|holder| holder.backlog_cycle).min()
+    }
+
+    /// Returns the latest Unix time for which [`Self::is_caught_up`].
+    pub fn find_caught_up_time(&self) -> Option<f64> {
+        self.holders.values().try_fold(None, |time_s: Option<f64>, holder| {
+            Some(Some(time_s.unwrap_or(f64::MAX).min(holder.checked_s?)))
+        })?
+    }
+
     /// Notes that the report `id` need not be downloaded, and returns whether that is new.
     pub fn mark_known(&mut self, id: ReportId) -> bool {
         let is_new = self.known_ids.insert(id);
@@ -92,7 +126,7 @@ impl ReportFetch {
 
     /// Returns whether every holder has been read to its end, or has failed, in a request from `unix_s` on.
     pub fn is_caught_up(&self, unix_s: f64) -> bool {
-        !self.holders.is_empty() && self.holders.values().all(|holder| holder.checked_s >= Some(unix_s))
+        self.find_caught_up_time() >= Some(unix_s)
     }
 
     /// Returns whether some holder is being read.
@@ -127,11 +161,25 @@ impl ReportFetch {
         &mut self,
         holder: &mut Holder,
         reports: &mut Vec<SignedReport>,
+        is_stored: &mut impl FnMut(ReportId) -> bool,
         mut poll_part: impl FnMut(PartKey) -> Result<PartStatus, E>,
     ) -> Result<(), E> {
         if matches!(holder.step, Step::ReadIndex) {
-            let key = PartKey { cycle: holder.cursor, region: Some(PartKey::REPORT_INDEX_REGION) };
+            let cycle = holder.get_cursor(holder.request_s.unwrap_or_default());
+            let key = PartKey { cycle, region: Some(PartKey::REPORT_INDEX_REGION) };
             decode_part(poll_part(key)?).into_iter().for_each(|page| holder.handle_index(page));
+            if let Step::ReadReports { page, .. } = &holder.step {
+                for (_, id) in page {
+                    if !self.known_ids.contains(id) && is_stored(*id) {
+                        self.mark_known(*id);
+                    }
+                }
+                let lacks_report =
+                    |count: u8| page.iter().take(count.into()).any(|(_, id)| !self.known_ids.contains(id));
+                if let Some((_, cycle)) = holder.overdue.filter(|(count, _)| lacks_report(*count)) {
+                    holder.backlog_cycle = Some(cycle);
+                }
+            }
         }
         let Step::ReadReports { page, requested } = &mut holder.step else { return Ok(()) };
         if requested.is_empty() {
@@ -158,29 +206,36 @@ impl ReportFetch {
         }
         if page.iter().all(|(_, id)| self.known_ids.contains(id)) {
             let is_last = page.len() < INDEX_PAGE_LENGTH;
-            holder.cursor = page.last().map_or(holder.cursor, |(serial, _)| u64::from(*serial) + 1);
+            holder.cursor = page.last().map(|(serial, _)| u64::from(*serial) + 1).or(holder.cursor);
+            holder.read_s = holder.request_s.filter(|_| is_last).unwrap_or(holder.read_s);
             holder.finish_page(is_last);
         }
         Ok(())
     }
 
     /// Reads each of `holders` once in `interval_s` through `poll_part`, and returns the reports that have arrived since the
-    /// previous call, without verifying them. An error loses no report.
+    /// previous call, without verifying them. It skips those that `is_stored`. An error loses no report.
     pub fn poll_reports<E>(
         &mut self,
         unix_s: f64,
         interval_s: f64,
         holders: &[impl AsRef<str>],
+        mut is_stored: impl FnMut(ReportId) -> bool,
         mut poll_part: impl FnMut(&str, PartKey) -> Result<PartStatus, E>,
     ) -> Result<Vec<SignedReport>, E> {
         let names = BTreeSet::from_iter(holders.iter().map(AsRef::as_ref));
         self.holders.retain(|name, _| names.contains(name.as_str()));
-        names.iter().for_each(|name| _ = self.holders.entry(String::from(*name)).or_default());
+        for name in &names {
+            self.holders
+                .entry(String::from(*name))
+                .or_insert(Holder { read_s: self.start_s, ..Holder::default() });
+        }
         self.start_holders(unix_s, interval_s);
         let mut reports = Vec::new();
         for name in names {
             let Some((name, mut holder)) = self.holders.remove_entry(name) else { continue };
-            let result = self.advance_holder(&mut holder, &mut reports, |key| poll_part(&name, key));
+            let result =
+                self.advance_holder(&mut holder, &mut reports, &mut is_stored, |key| poll_part(&name, key));
             self.holders.insert(name, holder);
             match result {
                 Err(error) if reports.is_empty() => return Err(error),

@@ -5,8 +5,12 @@
 
 mod accounts;
 mod claims;
+mod collector;
 mod fetch;
+pub mod format1;
+mod history;
 mod limit;
+mod packing;
 mod placement;
 mod replica;
 mod replication;
@@ -14,24 +18,28 @@ mod report;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use core::task::Poll;
 
 pub(crate) use self::accounts::Accounts;
-pub(crate) use self::claims::{Allocation, CycleView};
+use self::claims::Claims;
+pub(crate) use self::claims::{Allocation, CycleView, get_cycle_bounds_ms};
 pub use self::claims::{ClaimError, Delivery, DeliveryTime, Grant, MAX_CLAIM_ID_BYTES, ReportError};
-use self::claims::{Claims, MAX_DELIVERY_AGE};
 pub use self::fetch::ReportFetch;
+pub use self::history::{HISTORY_TIME, MAX_HISTORY_BYTES};
+pub(crate) use self::history::{History, HistoryPage};
 pub(crate) use self::limit::compute_share_limit;
 pub(crate) use self::placement::list_holders;
 pub use self::replica::{IndexPage, MAX_REPLICA_BYTES};
 pub(crate) use self::replica::{Replica, ReplicaChange};
 use self::replication::Replication;
-pub(crate) use self::replication::get_write_interval;
 pub use self::report::{
-    ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, MAX_VOLUME, ReportId, SignedReport, get_key_prefix,
+    ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, MAX_VOLUME, PackedReport, ReportAction, ReportBatch,
+    ReportId, ReportRequest, SEQUENCES_PER_CYCLE, Sequences, SignedReport, get_key_prefix,
 };
 pub use self::summary::{CycleDelivery, summarize_reports};
+pub(crate) use self::transfer::get_write_interval;
 use crate::manifest::Policy;
 use crate::storage::Store;
 use crate::time::Duration;
@@ -75,7 +83,7 @@ impl Deliveries {
 
     /// Returns whether some entries have not reached the replicas.
     pub fn has_backlog(&self, store: &Store) -> bool {
-        store.get_state().device.accounts.list_unreplicated_entries().next().is_some()
+        store.get_state().device.accounts.has_backlog()
     }
 
     /// Returns whether a client waits for a write.
@@ -136,26 +144,21 @@ impl Deliveries {
         self.poll_durability(store, is_new, grant, ClaimError::WriteFailed)
     }
 
-    /// Records a delivery at `mesh_time` under `policy`.
+    /// Records a delivery at `mesh_time` under the manifest with `version` and `policy`.
     pub fn report_delivery(
         &mut self,
         store: &mut Store,
-        (policy, mesh_time): (&Policy, Duration),
+        (version, policy, mesh_time): (u32, &Policy, Duration),
         (claim_id, volume): (&str, f64),
         time: DeliveryTime,
     ) -> Result<Poll<Delivery>, ReportError> {
         let id = claims::hash_claim_id(claim_id).map_err(ReportError::InvalidClaimId)?;
-        let accounts = store.modify_accounts();
-        let find_cycle = |age| policy.locate_cycle(mesh_time.saturating_sub(age)).0;
-        // A clock that has restarted from 1970 would date the delivery before every ledger.
-        let marked_cycle =
-            accounts.open_mark.map(|(cycle, _)| cycle).filter(|cycle| *cycle > find_cycle(Duration::ZERO));
-        let cycle = match time {
-            DeliveryTime::Cycle(cycle) => cycle,
-            DeliveryTime::Age(age) => marked_cycle.unwrap_or(find_cycle(age)),
-        };
-        let valid_cycles = find_cycle(MAX_DELIVERY_AGE)..=marked_cycle.unwrap_or(find_cycle(Duration::ZERO));
-        let (delivery, is_new) = self.claims.report_delivery(accounts, (id, volume), cycle, valid_cycles)?;
+        let (delivery, is_new) = self.claims.report_delivery(
+            store.modify_accounts(),
+            (version, policy, mesh_time),
+            (id, volume),
+            time,
+        )?;
         self.poll_durability(store, is_new, delivery, ReportError::WriteFailed)
     }
 }

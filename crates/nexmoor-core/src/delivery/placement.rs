@@ -2,12 +2,26 @@
 
 use alloc::vec::Vec;
 
+use super::transfer::estimate_fetch_time;
 use crate::ids::collect_unique_ids;
 use crate::manifest::Configuration;
-use crate::{Mesh, NodeId};
+use crate::wire::Threshold;
+use crate::{Mesh, NodeId, ZoneId};
 
 /// The copies of a report on other devices.
 pub(super) const COPY_COUNT: usize = 2;
+
+/// Returns whether the collecting sites pack the reports into batches. A smaller mesh has the airtime for each device's own
+/// signature, which rests on no committee.
+pub(super) fn has_batches(mesh: &Mesh) -> bool {
+    estimate_fetch_time(mesh) > mesh.get_policy().period / 8
+}
+
+/// Returns whose signatures certify a batch of `shard`. It is the planned collecting site, so the manifest alone verifies a
+/// batch, also one of a cycle whose round no recorder has.
+pub(super) fn get_batch_threshold(mesh: &Mesh, shard: ZoneId) -> Threshold {
+    Threshold::for_region_value(mesh, mesh.get_first_configuration().get_collecting_site(mesh, shard))
+}
 
 /// Returns for each copy of the reports of `node` the other devices that may hold it. The lists are disjoint, and lie in
 /// different sites where the region has several.

@@ -1,27 +1,29 @@
 //! The reports that this device holds for a recorder.
 //!
-//! Invariant: the last report of each boot, which has its total, never expires. It is dropped only for lack of space, or
-//! once other devices hold it.
+//! Invariant: a report is dropped only for lack of space, oldest first, or once other devices or a recorder hold it.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, KeyPrefix, ReportId, SignedReport};
-use crate::archive::{MAX_ARCHIVE_BYTES, RETENTION_TIME};
-use crate::crypto::Digest;
+use super::{KeyPrefix, ReportId, SignedReport, format1};
+use crate::archive::RETENTION_TIME;
+use crate::crypto::{Digest, encode_value};
 use crate::time::Duration;
 use crate::{Instant, NodeId};
 
-/// The most memory that the reports take at one agent.
+/// The most memory that the reports take at one agent. Its log needs no more bytes for them.
 pub const MAX_REPLICA_BYTES: usize = 1 << 20;
 /// The entries of an [`IndexPage`], which then fits in a chunk.
 pub(super) const INDEX_PAGE_LENGTH: usize = 64;
+/// Added to a Unix time to request the [`IndexPage`] from the first report that has arrived since, and not from a serial
+/// number. A recorder that starts then lists only what it may lack.
+pub(super) const TIME_CURSOR: u64 = 1 << 40;
 /// The most acknowledgments that wait for a write. The senders of further reports repeat them.
 const MAX_ACKNOWLEDGMENT_COUNT: usize = 256;
-/// The time between two searches for expired reports.
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
+/// A recorder that keeps up fetches a report within this many periods.
+const OVERDUE_PERIOD_COUNT: u32 = 2;
 
 /// The reports of a holder from some serial number on.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +31,9 @@ pub struct IndexPage {
     /// Changes when the holder restarts, and so numbers its reports anew.
     pub(super) generation: [u8; 6],
     pub(super) entries: Vec<(u32, ReportId)>,
+    /// If leading entries have waited for [`OVERDUE_PERIOD_COUNT`] periods: their number, and the earliest cycle in the
+    /// reports from the first of them on.
+    pub(super) overdue: Option<(u8, u64)>,
 }
 
 /// Returns the number that selects `serials`, which must lie within 32 of the first.
@@ -37,31 +42,28 @@ pub(super) fn encode_selection(serials: &[u32]) -> u64 {
     serials.iter().fold(u64::from(first) << 32, |selection, serial| selection | 1 << (serial - first))
 }
 
-/// An entry of the archive's log.
+/// An entry of the replica's log.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ReplicaChange {
-    /// With [`HeldReport::owner`].
-    Stored(KeyPrefix, SignedReport),
+    /// With [`HeldReport::owner`] and [`HeldReport::arrival_s`].
+    Stored(KeyPrefix, u64, SignedReport),
     HandedOver(ReportId),
 }
 
 struct HeldReport {
     id: ReportId,
     signed: SignedReport,
-    /// The device whose share of the space the report uses: its signer, or the sender if the signer has been retired.
+    /// The device whose share of the space the report uses: its first one, or the sender if the signers are unknown.
     owner: KeyPrefix,
-    expiry: Instant,
+    /// In mesh time. It ascends with the serial number.
+    arrival_s: u64,
+    first_cycle: u64,
 }
 
 impl HeldReport {
     fn count_bytes(&self) -> usize {
         // A node of either map is at least half full.
-        2 * size_of::<(u32, Self, ReportId, u32)>()
-            + self.signed.report.entries.capacity() * size_of::<Entry>()
-    }
-
-    fn to_change(&self) -> ReplicaChange {
-        ReplicaChange::Stored(self.owner, self.signed.clone())
+        2 * size_of::<(u32, Self, ReportId, u32)>() + encode_value(&self.signed).len()
     }
 }
 
@@ -73,13 +75,12 @@ pub(crate) struct Replica {
     serials: BTreeMap<ReportId, u32>,
     next_serial: u32,
     byte_count: usize,
-    next_expiry_time: Instant,
-    /// The first serial number that has not been written, and the removals that have not.
-    unsaved_serial: u32,
+    /// The serial number from which a recorder has last requested the index.
+    fetched_serial: u32,
+    /// The reports that have not been written, and the removals that have not.
+    unsaved_ids: BTreeSet<ReportId>,
     unsaved_removals: Vec<ReportId>,
     next_write_time: Instant,
-    /// When the boots' last reports were last written, and the bytes that the log has got since.
-    rewrite: Option<(Instant, usize)>,
     /// The acknowledgments that wait for the next write, those that wait for the outstanding one, and those that are due.
     acknowledgments: [Vec<(NodeId, Digest)>; 3],
 }
@@ -98,63 +99,43 @@ impl Replica {
         self.reports.values().rev().map(|held| &held.signed)
     }
 
-    /// Returns the serial number of the last report of each boot.
-    fn list_last_serials(&self) -> BTreeSet<u32> {
-        let mut latest = BTreeMap::new();
-        for (serial, HeldReport { signed: SignedReport { report, .. }, owner, .. }) in &self.reports {
-            let rank = latest.entry((owner, report.device, report.boot)).or_insert((0, 0));
-            *rank = (*rank).max((report.get_end_index(), *serial));
-        }
-        latest.into_values().map(|(_, serial)| serial).collect()
-    }
-
     fn remove_serial(&mut self, serial: u32) {
         if let Some(held) = self.reports.remove(&serial) {
             self.serials.remove(&held.id);
+            self.unsaved_ids.remove(&held.id);
             self.byte_count -= held.count_bytes();
         }
     }
 
-    /// Frees an eighth of the space, always at the owner that uses most. It drops that owner's oldest report whose total a
-    /// later one repeats, or else its oldest.
+    /// Frees an eighth of the space. It always drops the oldest report of the owner that uses most.
     fn evict_reports(&mut self) {
-        let last_serials = self.list_last_serials();
-        let mut owners = BTreeMap::<KeyPrefix, (usize, BTreeSet<(bool, u32)>)>::new();
+        let mut owners = BTreeMap::<KeyPrefix, (usize, VecDeque<u32>)>::new();
         for (serial, held) in &self.reports {
             let (byte_count, serials) = owners.entry(held.owner).or_default();
             *byte_count += held.count_bytes();
-            serials.insert((last_serials.contains(serial), *serial));
+            serials.push_back(*serial);
         }
         while self.byte_count > MAX_REPLICA_BYTES / 8 * 7
             && let Some((byte_count, serials)) = owners.values_mut().max_by_key(|(byte_count, _)| *byte_count)
-            && let Some((_, serial)) = serials.pop_first()
+            && let Some(serial) = serials.pop_front()
         {
             *byte_count -= self.reports[&serial].count_bytes();
             self.remove_serial(serial);
         }
     }
 
-    /// Stores a well-formed report, unless it is held.
-    pub(super) fn insert_report(&mut self, now: Instant, owner: KeyPrefix, signed: SignedReport) {
+    /// Stores a report that has arrived at `mesh_time`, unless it is held or malformed.
+    pub(super) fn insert_report(&mut self, mesh_time: Duration, owner: KeyPrefix, signed: SignedReport) {
         let (id, serial) = (signed.get_id(), self.next_serial);
-        if self.serials.contains_key(&id) || serial == u32::MAX {
-            return;
-        }
-        let held = HeldReport { id, signed, owner, expiry: now + RETENTION_TIME };
+        let is_new = !self.serials.contains_key(&id) && serial < u32::MAX;
+        let Some(first_cycle) = signed.find_first_cycle().filter(|_| is_new) else { return };
+        let latest_s = self.reports.last_key_value().map_or(0, |(_, held)| held.arrival_s);
+        let held =
+            HeldReport { id, signed, owner, arrival_s: mesh_time.as_secs().max(latest_s), first_cycle };
         (self.next_serial, self.byte_count) = (serial + 1, self.byte_count + held.count_bytes());
         self.serials.insert(id, serial);
+        self.unsaved_ids.insert(id);
         self.reports.insert(serial, held);
-        if now >= self.next_expiry_time {
-            self.next_expiry_time = now + EXPIRY_INTERVAL;
-            let last_serials = self.list_last_serials();
-            let expired = self
-                .reports
-                .iter()
-                .filter(|(serial, held)| now >= held.expiry && !last_serials.contains(serial));
-            Vec::from_iter(expired.map(|(serial, _)| *serial))
-                .into_iter()
-                .for_each(|serial| self.remove_serial(serial));
-        }
         if self.byte_count > MAX_REPLICA_BYTES {
             self.evict_reports();
         }
@@ -165,6 +146,17 @@ impl Replica {
         if let Some(serial) = self.serials.get(&id).copied() {
             self.remove_serial(serial);
             self.unsaved_removals.push(id);
+        }
+    }
+
+    /// Drops what is not worth a handover: the reports that a recorder has passed, unless another may still start and
+    /// record their cycles.
+    pub(super) fn remove_fetched_reports(&mut self, mesh_time: Duration) {
+        while let Some((serial, held)) = self.reports.first_key_value()
+            && *serial < self.fetched_serial
+            && held.arrival_s < mesh_time.saturating_sub(RETENTION_TIME).as_secs()
+        {
+            self.remove_report(held.id);
         }
     }
 
@@ -186,8 +178,7 @@ impl Replica {
 
     /// Returns when the unsaved changes may be written, if there are any.
     pub(super) fn find_write_time(&self) -> Option<Instant> {
-        (self.unsaved_serial != self.next_serial || !self.unsaved_removals.is_empty())
-            .then_some(self.next_write_time)
+        (!self.unsaved_ids.is_empty() || !self.unsaved_removals.is_empty()).then_some(self.next_write_time)
     }
 
     /// Returns what to append to the log, whose earlier writes must be durable. Each write wears a whole page of flash, so
@@ -201,50 +192,75 @@ impl Replica {
             None => {}
         }
         let mut changes = Vec::from_iter(self.unsaved_removals.drain(..).map(ReplicaChange::HandedOver));
-        changes.extend(self.reports.range(self.unsaved_serial..).map(|(_, held)| held.to_change()));
-        self.unsaved_serial = self.next_serial;
+        let serials =
+            BTreeSet::from_iter(core::mem::take(&mut self.unsaved_ids).iter().map(|id| self.serials[id]));
+        let unsaved = serials.iter().map(|serial| &self.reports[serial]);
+        changes.extend(
+            unsaved.map(|held| ReplicaChange::Stored(held.owner, held.arrival_s, held.signed.clone())),
+        );
         let [queued, outstanding, due] = &mut self.acknowledgments;
         if changes.is_empty() { due } else { outstanding }.append(queued);
         changes
     }
 
-    /// Notes that `byte_count` bytes are appended to the log. Returns the last report of each boot if those must follow,
-    /// since the log keeps only its latest part.
-    pub fn list_rewrites(&mut self, now: Instant, byte_count: usize) -> Vec<ReplicaChange> {
-        if let Some((time, total_bytes)) = &mut self.rewrite {
-            *total_bytes += byte_count;
-            if now < *time + RETENTION_TIME / 2 && *total_bytes < MAX_ARCHIVE_BYTES / 2 {
-                return Vec::new();
+    /// Adds the reports that the `changes` of earlier boots leave. Those of `format1_changes` are in a log with a shorter
+    /// life, so they arrive anew at `mesh_time`.
+    pub fn restore_changes(
+        &mut self,
+        mesh_time: Duration,
+        changes: Vec<ReplicaChange>,
+        format1_changes: Vec<format1::ReplicaChange>,
+    ) {
+        let convert_change = |change| match change {
+            format1::ReplicaChange::Stored(owner, signed) => {
+                ReplicaChange::Stored(owner, mesh_time.as_secs(), SignedReport::Format1(signed))
             }
-        }
-        self.rewrite = Some((now, 0));
-        self.list_last_serials().iter().map(|serial| self.reports[serial].to_change()).collect()
-    }
-
-    /// Adds the reports that the `changes` of earlier boots leave.
-    pub fn restore_changes(&mut self, now: Instant, changes: Vec<ReplicaChange>) {
-        let (mut removed_ids, mut reports) = (BTreeSet::new(), Vec::new());
-        for change in changes.into_iter().rev() {
+            format1::ReplicaChange::HandedOver(id) => ReplicaChange::HandedOver(id),
+        };
+        let former = format1_changes.into_iter().map(|change| (convert_change(change), false));
+        let (mut known_ids, mut reports) = (BTreeSet::new(), Vec::new());
+        for (change, is_saved) in former.chain(changes.into_iter().map(|change| (change, true))).rev() {
             match change {
-                ReplicaChange::HandedOver(id) => _ = removed_ids.insert(id),
-                ReplicaChange::Stored(owner, signed) if !removed_ids.contains(&signed.get_id()) => {
-                    reports.push((owner, signed));
+                ReplicaChange::HandedOver(id) => _ = known_ids.insert(id),
+                ReplicaChange::Stored(owner, arrival_s, signed) if known_ids.insert(signed.get_id()) => {
+                    reports.push((arrival_s, owner, signed, is_saved));
                 }
                 ReplicaChange::Stored(..) => {}
             }
         }
-        let is_saved = self.unsaved_serial == self.next_serial;
-        reports.into_iter().rev().for_each(|(owner, signed)| self.insert_report(now, owner, signed));
-        if is_saved {
-            self.unsaved_serial = self.next_serial;
+        reports.reverse();
+        reports.sort_by_key(|(arrival_s, ..)| *arrival_s);
+        for (arrival_s, owner, signed, is_saved) in reports {
+            let id = signed.get_id();
+            self.insert_report(Duration::from_secs(arrival_s), owner, signed);
+            if is_saved {
+                self.unsaved_ids.remove(&id);
+            }
         }
-        self.rewrite = None;
     }
 
-    pub fn build_index_page(&self, first_serial: u64) -> IndexPage {
-        let reports = self.reports.range(u32::try_from(first_serial).unwrap_or(u32::MAX)..);
-        let entries = reports.take(INDEX_PAGE_LENGTH).map(|(serial, held)| (*serial, held.id)).collect();
-        IndexPage { generation: self.generation, entries }
+    /// Returns the page at `cursor`, which is a serial number or has [`TIME_CURSOR`], at `mesh_time` with this `period`.
+    pub fn read_index_page(&mut self, cursor: u64, (mesh_time, period): (Duration, Duration)) -> IndexPage {
+        let first_serial = match cursor.checked_sub(TIME_CURSOR) {
+            Some(time_s) => {
+                let first = self.reports.iter().find(|(_, held)| held.arrival_s >= time_s);
+                first.map_or(self.next_serial, |(serial, _)| *serial)
+            }
+            None => u32::try_from(cursor).unwrap_or(u32::MAX),
+        };
+        self.fetched_serial = first_serial.min(self.next_serial);
+        let (reports, overdue_s) = (
+            self.reports.range(first_serial..),
+            mesh_time.saturating_sub(period * OVERDUE_PERIOD_COUNT).as_secs(),
+        );
+        let page = reports.clone().take(INDEX_PAGE_LENGTH);
+        let overdue_count = page.clone().take_while(|(_, held)| held.arrival_s < overdue_s).count() as u8;
+        let first_cycle = reports.take_while(|_| overdue_count > 0).map(|(_, held)| held.first_cycle).min();
+        IndexPage {
+            generation: self.generation,
+            entries: page.map(|(serial, held)| (*serial, held.id)).collect(),
+            overdue: first_cycle.map(|cycle| (overdue_count, cycle)),
+        }
     }
 
     /// Returns the held ones of the reports that [`encode_selection`] has selected.

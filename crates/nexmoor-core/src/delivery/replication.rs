@@ -1,45 +1,34 @@
-//! Copies this device's reports to its replicas, and hands over those that it no longer has to hold.
+//! Takes this device's reports to its collector or its replicas, and hands over those that it no longer has to hold.
 //!
 //! Invariant: nothing is sent while inputs or the binding round need the radio, except by a device that is being retired.
-//! Each of the two transfers has one batch outstanding, and a received report causes only an acknowledgment.
+//! Each transfer has one request outstanding, which a newer one replaces.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::placement::{COPY_COUNT, list_holders, list_replicas};
-use super::{Deliveries, Event, Replica, SignedReport, get_key_prefix};
+use super::accounts::build_reports;
+use super::collector::{Collector, get_closing_time, handle_sign_request, is_collecting};
+use super::placement::{get_batch_threshold, has_batches, list_holders};
+use super::transfer::{Transfer, collect_chunk, get_response_time, get_spread_time, send_acknowledgment};
+use super::{Deliveries, Event, Replica, ReportAction, ReportRequest, SignedReport, format1, get_key_prefix};
 use crate::archive::{CHUNK_BYTES, get_chunk_interval, poll_pause};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
-use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::{Audience, Transport};
-use crate::wire::{Confirmation, ConfirmationStatus, Item};
-use crate::{Instant, Mesh, NodeId};
+use crate::wire::{ConfirmationStatus, Item};
+use crate::{Instant, NodeId};
 
-/// The reports of one claim and its delivery that fit in a chunk.
-const REPORTS_PER_CHUNK: u32 = 6;
-/// The batches that a device may send without a pause.
+/// The requests that a device may send without a pause.
 const MAX_BURST_COUNT: u32 = 3;
-/// A device hands over one batch in this many chunk intervals, since the members of several sites may do so at once.
+/// A device hands over one chunk in this many chunk intervals, since the members of several sites may do so at once.
 const HANDOVER_CHUNK_COUNT: u32 = 8;
-
-/// Returns the time in which a recorder fetches one report of every device.
-fn estimate_fetch_time(mesh: &Mesh) -> Duration {
-    get_chunk_interval(mesh) / REPORTS_PER_CHUNK * mesh.get_node_count() as u32
-}
-
-/// Returns the time over which the devices spread reports that are due at once.
-fn get_spread_time(mesh: &Mesh) -> Duration {
-    estimate_fetch_time(mesh).min(mesh.get_policy().period / 3)
-}
-
-/// Returns the least time between two writes of a replica. Its senders wait longer for their acknowledgments.
-pub(crate) fn get_write_interval(mesh: &Mesh) -> Duration {
-    get_spread_time(mesh) / 5
-}
+/// While no collector acknowledges, one attempt in this many goes straight to the replicas.
+const DIRECT_ATTEMPT_INTERVAL: usize = 4;
+/// The most bytes in a request to a replica. The longest batch has 256 entries of 35 bytes.
+const MAX_REQUEST_BYTES: usize = 12 * CHUNK_BYTES;
 
 /// Returns whether a further round has had its time since the binding one. All devices behind an outage report at once, and
 /// their reports would delay that round.
@@ -49,89 +38,73 @@ fn poll_recovery_end(environment: &mut Environment, transport: &Transport) -> bo
     completion_time.is_some_and(|time| environment.poll_deadline(Timer::DeliveryReportDelay, time + delay))
 }
 
-fn compute_batch_id(reports: &[SignedReport]) -> Digest {
-    Digest::compute("report batch", reports)
+/// This device's outstanding reports.
+enum OwnTransfer {
+    /// To a collector, until `cycle` ends.
+    Collected { id: Digest, request: Arc<ReportRequest>, cycle: u64 },
+    /// Straight to the replicas. From `expiry` on, later entries may replace it.
+    Direct { transfer: Transfer, expiry: Instant },
 }
 
-/// Returns the first of `reports`, and the following ones while all fit in a chunk.
-fn collect_batch(reports: impl Iterator<Item = SignedReport>) -> Vec<SignedReport> {
-    let mut byte_count = 0;
-    let has_room = |(index, signed): &(usize, SignedReport)| {
-        byte_count += encode_value(signed).len();
-        *index == 0 || byte_count <= CHUNK_BYTES
-    };
-    reports.enumerate().take_while(has_room).map(|(_, signed)| signed).collect()
-}
-
-/// A batch on its way to the replicas.
-struct Transfer {
-    id: Digest,
-    reports: Arc<Vec<SignedReport>>,
-    is_stored: [bool; COPY_COUNT],
-    /// The pauses that have interrupted it. Each turns to other replicas first.
-    pause_count: usize,
-    is_paused: bool,
-}
-
-impl Transfer {
-    fn new(reports: Vec<SignedReport>) -> Self {
-        let (id, is_stored) = (compute_batch_id(&reports), [false; COPY_COUNT]);
-        Self { id, reports: Arc::new(reports), is_stored, pause_count: 0, is_paused: false }
+impl OwnTransfer {
+    fn get_reports(&self) -> &[SignedReport] {
+        match self {
+            Self::Collected { request, .. } | Self::Direct { transfer: Transfer { request, .. }, .. } => {
+                &request.reports
+            }
+        }
     }
 
-    /// Returns whether every copy is stored, or one is and no replica takes the others.
-    fn poll_copies(
-        &mut self,
-        runtime: &mut Runtime,
-        is_paused: bool,
-        build_topic: fn(usize) -> Topic,
-    ) -> bool {
-        self.pause_count += usize::from(!core::mem::replace(&mut self.is_paused, is_paused) && is_paused);
-        if is_paused {
-            return false;
-        }
-        let configuration = runtime.get_configuration();
-        let Runtime { environment, transport, rpc, .. } = runtime;
-        let (mesh, mut is_pending) = (&environment.mesh, false);
-        for (index, mut replicas) in
-            list_replicas(mesh, &configuration, environment.node).into_iter().enumerate()
-        {
-            let (topic, replica_count) = (build_topic(index), replicas.len());
-            if self.is_stored[index] || transport.list_reachable(environment, &replicas).is_empty() {
-                continue;
+    fn new_direct(environment: &Environment, reports: Vec<SignedReport>, rotation: usize) -> Self {
+        let timeout = environment.mesh.get_policy().period.max(get_response_time(environment) * 4);
+        Self::Direct { transfer: Transfer::new(reports, rotation), expiry: environment.now + timeout }
+    }
+
+    /// Returns whether the replicas hold the reports.
+    fn poll_acknowledgment(&mut self, runtime: &mut Runtime, is_paused: bool) -> bool {
+        let (id, request, cycle) = match self {
+            Self::Direct { transfer, .. } => {
+                return transfer.poll_copies(runtime, is_paused, Topic::OwnReports);
             }
-            replicas.rotate_left((environment.node.to_index() + self.pause_count) % replica_count);
-            let call = rpc.publish_topic(topic, self.id, || OutboundRequest {
-                policy: RetryPolicy {
-                    response_time: environment.timing.get_local_timeout() + get_spread_time(mesh) / 4,
-                    ..RetryPolicy::DEFAULT
-                },
-                ..OutboundRequest::new(Audience::Any, replicas, Item::DeliveryReports(self.reports.clone()))
-            });
-            self.is_stored[index] = call.is_finished();
-            is_pending |= !self.is_stored[index]
-                && self.pause_count <= replica_count
-                && !call.has_tried_all(|node| transport.is_reachable(environment, node));
+            Self::Collected { .. } if is_paused => return false,
+            Self::Collected { id, request, cycle } => (*id, request, *cycle),
+        };
+        let Runtime { environment, transport, rpc, .. } = runtime;
+        let mesh = &environment.mesh;
+        let call = rpc.publish_topic(Topic::CollectedReports, id, || {
+            // The members take turns, so one that acknowledges and drops leaves gaps, which a recorder notices.
+            let mut members = get_batch_threshold(mesh, mesh.get_node_shard(environment.node)).members;
+            let rotation = cycle % members.len().max(1) as u64;
+            members.rotate_left(rotation as usize);
+            let work_time =
+                get_closing_time(environment) - environment.now + get_response_time(environment) * 2;
+            let response_time = environment.timing.get_local_timeout();
+            OutboundRequest {
+                policy: RetryPolicy { response_time, work_time, ..RetryPolicy::DEFAULT },
+                ..OutboundRequest::new(Audience::Any, members, Item::DeliveryReports(request.clone()))
+            }
+        });
+        let is_finished = call.is_finished();
+        if !is_finished && call.has_tried_all(|node| transport.is_reachable(environment, node)) {
+            *self = Self::new_direct(environment, request.reports.clone(), 0);
+            environment.request_pass();
         }
-        !is_pending && (self.is_stored.contains(&true) || mesh.get_node_count() == 1)
+        is_finished
     }
 }
 
 #[derive(Default)]
 pub(super) struct Replication {
-    own: Option<Transfer>,
-    /// Since when this device's next batch has been due, without a pause.
+    own: Option<OwnTransfer>,
+    /// The consecutive transfers that have expired without an acknowledgment.
+    failure_count: usize,
+    /// Since when this device's next request has been due, without a pause.
     due_time: Option<Instant>,
-    /// When the batches so far are within the rate limit.
+    /// When the requests so far are within the rate limit.
     budget_time: Instant,
+    collector: Collector,
     handover: Option<Transfer>,
     next_handover_time: Instant,
-}
-
-fn send_acknowledgment(runtime: &mut Runtime, sender: NodeId, id: Digest, status: ConfirmationStatus) {
-    let confirmation =
-        runtime.environment.sign_value(Confirmation { node: runtime.environment.node, id, status });
-    runtime.send_reply(sender, &Item::ReportAcknowledgment(confirmation));
 }
 
 impl Deliveries {
@@ -139,47 +112,68 @@ impl Deliveries {
         !self.is_retiring && list_holders(&runtime.get_configuration()).contains(&runtime.environment.node)
     }
 
-    /// Stores the `reports` that `sender` has sent, if recorders ask this device.
+    /// Handles the `request` that `sender` has sent.
     pub fn handle_reports(
+        &mut self,
+        runtime: &mut Runtime,
+        replica: &mut Replica,
+        sender: NodeId,
+        request: &ReportRequest,
+    ) {
+        match request.action {
+            ReportAction::Store => self.store_reports(runtime, replica, sender, request),
+            ReportAction::Collect => self.replication.collector.handle_request(runtime, sender, request),
+            ReportAction::Sign => _ = handle_sign_request(runtime, sender, &request.reports),
+        }
+    }
+
+    /// Stores the reports of `request`, if recorders ask this device.
+    fn store_reports(
         &self,
         runtime: &mut Runtime,
         replica: &mut Replica,
         sender: NodeId,
-        reports: &[SignedReport],
+        request: &ReportRequest,
     ) {
-        let (id, environment) = (compute_batch_id(reports), &runtime.environment);
-        if reports.len() > 1 && encode_value(reports).len() > 2 * CHUNK_BYTES {
+        let (id, environment, reports) = (request.compute_id(), &runtime.environment, &request.reports);
+        if encode_value(reports).len() > if reports.len() > 1 { 2 * CHUNK_BYTES } else { MAX_REQUEST_BYTES } {
             return;
         }
         if !self.is_holder(runtime) {
             return send_acknowledgment(runtime, sender, id, ConfirmationStatus::Unable);
         }
         let mesh = &environment.mesh;
-        for signed in reports.iter().filter(|signed| signed.report.is_well_formed()) {
-            // Only a recorder can verify the report of a retired device.
-            let owner = match signed.find_device(mesh) {
-                Some(_) => signed.verify_report(mesh, &*environment.verifier).map(|(node, _)| node),
-                None => Some(sender),
+        for signed in reports {
+            // Only a recorder can verify a report of a former manifest.
+            let owner = match signed.has_known_signers(mesh) {
+                true => signed
+                    .verify_reports(mesh, &*environment.verifier)
+                    .and_then(|reports| Some(reports.first()?.0)),
+                false => Some(sender),
             };
             if let Some(owner) = owner {
-                replica.insert_report(environment.now, get_key_prefix(mesh, owner), signed.clone());
+                replica.insert_report(
+                    environment.get_mesh_time(),
+                    get_key_prefix(mesh, owner),
+                    signed.clone(),
+                );
             }
         }
         replica.queue_acknowledgment(sender, id);
     }
 
-    /// Returns whether the unreplicated entries are worth a batch. A claim waits for its delivery until its cycle ends, and
-    /// the reports of an outage wait for the end of its recovery.
-    fn has_due_entry(&self, runtime: &mut Runtime, is_binding_round_complete: bool) -> bool {
+    /// Returns whether the entries after `sequence` are worth a request. A claim waits for its delivery until its cycle ends,
+    /// and the reports of an outage wait for the end of its recovery.
+    fn has_due_entry(&self, runtime: &mut Runtime, sequence: u64, is_binding_round_complete: bool) -> bool {
         let is_outage_report = |event: &Event| matches!(event, Event::Missed { .. } | Event::Offered);
         let is_recovered = is_binding_round_complete
             && runtime
                 .get_device_state()
                 .accounts
-                .list_unreplicated_entries()
-                .any(|entry| is_outage_report(&entry.event))
+                .list_entries(sequence)
+                .any(|own| is_outage_report(&own.entry.event))
             && poll_recovery_end(&mut runtime.environment, &runtime.transport);
-        let mut entries = runtime.get_device_state().accounts.list_unreplicated_entries();
+        let mut entries = runtime.get_device_state().accounts.list_entries(sequence).map(|own| own.entry);
         entries.any(|entry| match entry.event {
             _ if self.is_retiring => true,
             Event::Claimed { .. } => entry.cycle != runtime.environment.get_cycle_position().cycle,
@@ -189,63 +183,151 @@ impl Deliveries {
         })
     }
 
-    /// Returns the next batch of this device's reports, once it is within the rate limit and its turn has come.
-    fn poll_own_batch(&mut self, runtime: &mut Runtime) -> Option<Vec<SignedReport>> {
-        let is_write_pending = self.is_write_pending(&runtime.store);
+    /// Returns whether this device's next request is within the rate limit, and its turn has come.
+    fn poll_own_turn(&mut self, runtime: &mut Runtime, is_direct: bool) -> bool {
+        // An entry that this disk may lose could be recorded again with another volume.
+        let is_durable = !self.is_write_pending(&runtime.store);
         let (environment, replication) = (&mut runtime.environment, &mut self.replication);
-        let (mesh, now) = (environment.mesh.clone(), environment.now);
-        let interval = mesh.get_policy().period.max(estimate_fetch_time(&mesh) * 2);
+        let (period, now) = (environment.mesh.get_policy().period, environment.now);
+        let (interval, spread_time) =
+            if is_direct { (period, get_spread_time(&environment.mesh)) } else { (period / 2, period / 20) };
         // A multiplicative hash separates the turns of adjacent devices.
-        let delay = get_spread_time(&mesh) / 256 * (environment.node.0.wrapping_mul(0x9e37_79b9) >> 24);
+        let delay = spread_time / 256 * (environment.node.0.wrapping_mul(0x9e37_79b9) >> 24);
         let budget_delay = (replication.budget_time - now).saturating_sub(interval * (MAX_BURST_COUNT - 1));
         let is_due = self.is_retiring
             || (environment.poll_deadline(Timer::DeliveryReportRateLimit, now + budget_delay)
                 && environment.poll_deadline(
                     Timer::DeliveryReportDelay,
                     *replication.due_time.get_or_insert(now) + delay,
-                ));
-        // A volume that this disk may lose would be reported again under another boot.
-        if !is_due || is_write_pending {
-            return None;
+                )
+                && (is_direct || is_collecting(environment)));
+        if is_due && is_durable {
+            (replication.due_time, replication.budget_time) =
+                (None, replication.budget_time.max(now) + interval);
         }
-        (replication.due_time, replication.budget_time) = (None, replication.budget_time.max(now) + interval);
-        let environment = &runtime.environment;
-        let reports =
-            runtime.get_device_state().accounts.list_next_reports(get_key_prefix(&mesh, environment.node));
-        let batch = collect_batch(reports.map(|report| SignedReport {
-            signature: environment.sign_digest(report.get_digest(&mesh)),
-            report,
-        }));
-        if let Some(signed) = batch.iter().find(|signed| signed.report.boot == self.claims.boot) {
-            self.claims.signed_end = signed.report.get_end_index();
+        is_due && is_durable
+    }
+
+    /// Signs a chunk of the reports of an earlier release, or else of the entries after `sequence`.
+    fn sign_own_reports(&mut self, runtime: &Runtime, sequence: u64) -> Vec<SignedReport> {
+        let (environment, accounts) = (&runtime.environment, &runtime.get_device_state().accounts);
+        let device = get_key_prefix(&environment.mesh, environment.node);
+        if accounts.has_format1_backlog() && sequence <= accounts.get_replicated_sequence() {
+            return collect_chunk(accounts.list_format1_reports(device).map(|report| {
+                let signature = environment.sign_digest(report.get_digest(&environment.mesh));
+                SignedReport::Format1(format1::SignedReport { report, signature })
+            }));
         }
-        Some(batch)
+        // An open claim waits for its delivery, which saves the bytes of its volume in a batch.
+        let (mut entries, cycle) =
+            (Vec::from_iter(accounts.list_entries(sequence)), environment.get_cycle_position().cycle);
+        entries.pop_if(|last| {
+            !self.is_retiring
+                && last.entry.cycle == cycle
+                && matches!(last.entry.event, Event::Claimed { .. })
+        });
+        let reports = build_reports(device, entries.into_iter());
+        let signed =
+            collect_chunk(reports.iter().map(|report| SignedReport::sign_report(environment, report)));
+        let last_sequence = reports[..signed.len()].last().map_or(0, |report| report.sequences.last);
+        self.claims.signed_sequence = self.claims.signed_sequence.max(last_sequence);
+        signed
+    }
+
+    fn finish_own_transfer(&mut self, runtime: &mut Runtime, transfer: &OwnTransfer) {
+        let (accounts, mut is_consecutive) = (runtime.store.modify_accounts(), true);
+        for signed in transfer.get_reports() {
+            match signed {
+                SignedReport::Format1(signed) => accounts.mark_format1_replicated(&signed.report),
+                SignedReport::Device(packed, _) => {
+                    is_consecutive &= packed
+                        .unpack_report()
+                        .is_some_and(|report| accounts.mark_replicated(report.sequences))
+                }
+                SignedReport::Batch(..) => {}
+            }
+        }
+        // The attempts during an outage must not delay the backlog after it.
+        if core::mem::take(&mut self.replication.failure_count) > 0 || !is_consecutive {
+            self.replication.budget_time = runtime.environment.now;
+        }
+        runtime.environment.request_pass();
+    }
+
+    /// Ends the outstanding transfer if its time is over. A direct one continues while there is nothing else to send.
+    fn expire_own_transfer(&mut self, runtime: &mut Runtime, has_unsigned_entry: bool) {
+        let environment = &mut runtime.environment;
+        let has_expired = |own: &mut OwnTransfer| match own {
+            OwnTransfer::Collected { cycle, .. } => {
+                self.is_retiring || *cycle != environment.get_cycle_position().cycle
+            }
+            OwnTransfer::Direct { expiry, .. } => {
+                has_unsigned_entry && environment.poll_deadline(Timer::DeliveryReportDelay, *expiry)
+            }
+        };
+        match self.replication.own.take_if(has_expired) {
+            Some(own) if matches!(&own, OwnTransfer::Direct { transfer, .. } if transfer.has_copy()) => {
+                self.finish_own_transfer(runtime, &own)
+            }
+            Some(_) => self.replication.failure_count += 1,
+            None => {}
+        }
     }
 
     fn advance_own_transfer(
         &mut self,
         runtime: &mut Runtime,
         replica: &mut Replica,
-        is_paused: bool,
-        is_due: bool,
+        is_binding_round_complete: bool,
     ) {
+        let (signed_sequence, mesh) = (self.claims.signed_sequence, runtime.environment.mesh.clone());
+        let replicated_sequence = runtime.get_device_state().accounts.get_replicated_sequence();
+        let has_unsigned_entry =
+            self.has_due_entry(runtime, signed_sequence.max(replicated_sequence), is_binding_round_complete);
+        self.expire_own_transfer(runtime, has_unsigned_entry);
+        let (accounts, failure_count) =
+            (&runtime.get_device_state().accounts, self.replication.failure_count);
+        // Replicas that cannot write acknowledge nothing, and still serve recorders. So later entries do not wait for them.
+        let sequence = match failure_count > usize::from(has_batches(&mesh))
+            && has_unsigned_entry
+            && !self.is_retiring
+        {
+            true => signed_sequence.max(accounts.get_replicated_sequence()),
+            false => accounts.get_replicated_sequence(),
+        };
+        let has_format1_backlog = accounts.has_format1_backlog();
+        let is_due = match self.replication.own {
+            None => has_format1_backlog || self.has_due_entry(runtime, sequence, is_binding_round_complete),
+            Some(_) => false,
+        };
+        let is_paused = (is_due || self.replication.own.is_some())
+            && !self.is_retiring
+            && poll_pause(runtime, is_binding_round_complete);
+        let is_direct = !has_batches(&mesh)
+            || self.is_retiring
+            || has_format1_backlog
+            || (failure_count + 1).is_multiple_of(DIRECT_ATTEMPT_INTERVAL);
         if !is_due || is_paused {
             self.replication.due_time = None;
-        } else if self.replication.own.is_none()
-            && let Some(batch) = self.poll_own_batch(runtime)
-        {
-            for signed in batch.iter().filter(|_| self.is_holder(runtime)) {
-                replica.insert_report(runtime.environment.now, signed.report.device, signed.clone());
-            }
-            self.replication.own = Some(Transfer::new(batch));
+        } else if self.poll_own_turn(runtime, is_direct) {
+            let (reports, environment) = (self.sign_own_reports(runtime, sequence), &runtime.environment);
+            self.replication.own = Some(if is_direct {
+                for signed in reports.iter().filter(|_| self.is_holder(runtime)) {
+                    let owner = get_key_prefix(&mesh, environment.node);
+                    replica.insert_report(environment.get_mesh_time(), owner, signed.clone());
+                }
+                OwnTransfer::new_direct(environment, reports, failure_count)
+            } else {
+                let request = Arc::new(ReportRequest { action: ReportAction::Collect, reports });
+                OwnTransfer::Collected {
+                    id: request.compute_id(),
+                    request,
+                    cycle: environment.get_cycle_position().cycle,
+                }
+            });
         }
-        let own = &mut self.replication.own;
-        if let Some(transfer) =
-            own.take_if(|transfer| transfer.poll_copies(runtime, is_paused, Topic::OwnReports))
-        {
-            let accounts = runtime.store.modify_accounts();
-            transfer.reports.iter().for_each(|signed| accounts.mark_replicated(&signed.report));
-            runtime.environment.request_pass();
+        if let Some(own) = self.replication.own.take_if(|own| own.poll_acknowledgment(runtime, is_paused)) {
+            self.finish_own_transfer(runtime, &own);
         }
     }
 
@@ -255,13 +337,15 @@ impl Deliveries {
             && !is_paused
             && runtime.environment.poll_deadline(Timer::DeliveryHandover, replication.next_handover_time)
         {
-            replication.handover = Some(Transfer::new(collect_batch(replica.list_reports().cloned())));
+            replica.remove_fetched_reports(runtime.environment.get_mesh_time());
+            let reports = collect_chunk(replica.list_reports().cloned());
+            replication.handover = (!reports.is_empty()).then(|| Transfer::new(reports, 0));
         }
         let handover = &mut replication.handover;
         if let Some(transfer) =
             handover.take_if(|transfer| transfer.poll_copies(runtime, is_paused, Topic::HeldReports))
         {
-            transfer.reports.iter().for_each(|signed| replica.remove_report(signed.get_id()));
+            transfer.request.reports.iter().for_each(|signed| replica.remove_report(signed.get_id()));
             let environment = &mut runtime.environment;
             replication.next_handover_time =
                 environment.now + get_chunk_interval(&environment.mesh) * HANDOVER_CHUNK_COUNT;
@@ -279,13 +363,18 @@ impl Deliveries {
         for (sender, id) in replica.take_due_acknowledgments() {
             send_acknowledgment(runtime, sender, id, ConfirmationStatus::Done);
         }
-        let is_due = self.has_due_entry(runtime, is_binding_round_complete);
-        let is_handing_over = replica.count_bytes() > 0 && !self.is_holder(runtime);
-        let is_paused = (is_due || is_handing_over || self.replication.own.is_some())
-            && !self.is_retiring
-            && poll_pause(runtime, is_binding_round_complete);
-        self.advance_own_transfer(runtime, replica, is_paused, is_due);
-        if is_handing_over {
+        if self.has_backlog(&runtime.store) || self.replication.own.is_some() {
+            self.advance_own_transfer(runtime, replica, is_binding_round_complete);
+        }
+        let collector = &mut self.replication.collector;
+        if collector.is_active() {
+            collector.follow_cycle(&runtime.environment);
+            if !poll_pause(runtime, is_binding_round_complete) {
+                collector.advance_batch(runtime);
+            }
+        }
+        if replica.count_bytes() > 0 && !self.is_holder(runtime) {
+            let is_paused = !self.is_retiring && poll_pause(runtime, is_binding_round_complete);
             self.advance_handover(runtime, replica, is_paused);
         } else {
             self.replication.handover = None;

@@ -1,19 +1,36 @@
-//! The signed statement of what one boot of a device has granted and delivered. Ledgers store its encoding, which is frozen.
+//! What a device has granted and delivered, and the signed forms in which that travels. Ledgers store these encodings,
+//! which are frozen.
 
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::format1;
+use super::packing::{pack_reports, unpack_reports};
+use super::placement::get_batch_threshold;
 use crate::crypto::{Digest, Signature, Verifier};
-use crate::wire::verify_device;
-use crate::{Mesh, NodeId};
+use crate::environment::Environment;
+use crate::manifest::Policy;
+use crate::time::Duration;
+use crate::wire::{Signatures, Statement, verify_device};
+use crate::{Mesh, NodeId, ZoneId};
 
-/// The most entries in one report, which then fits in a frame.
-pub(super) const MAX_REPORT_ENTRY_COUNT: usize = 32;
+/// The most entries in one report.
+pub(super) const MAX_REPORT_ENTRY_COUNT: usize = 128;
+/// The most entries in one [`ReportBatch`].
+pub(super) const MAX_BATCH_ENTRY_COUNT: usize = 2 * MAX_REPORT_ENTRY_COUNT;
 /// The most cycles in one [`Event::Missed`].
 pub(super) const MAX_MISSED_COUNT: u16 = 1000;
 /// The largest volume of one delivery. It keeps every total finite.
 pub const MAX_VOLUME: f64 = 1e15;
+/// An entry's sequence number is at least its cycle times this. So the devices of a shard have the same sequence numbers,
+/// which then cost nothing in a batch, and an empty disk repeats none.
+pub const SEQUENCES_PER_CYCLE: u64 = 256;
+/// The largest sequence number and cycle, so that both fit in a signed integer.
+const MAX_SEQUENCE: u64 = 1 << 62;
+/// The id in the entries of a grant. A device grants a cycle once, so the cycle identifies the grant.
+pub(super) const GRANT_ID: ClaimHash = [0; 8];
 
 /// The first bytes of a device's signing key. Unlike a [`NodeId`], it is the same under every manifest.
 pub type KeyPrefix = [u8; 8];
@@ -26,9 +43,9 @@ pub type ReportId = [u8; 8];
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Event {
-    /// The agent has granted the cycle to the claim `id`.
+    /// The agent has granted the cycle. Only a report of [`format1`] has an `id` other than zero.
     Claimed { id: ClaimHash, granted: f64 },
-    /// A client has reported its final `volume`. Without a claim `id`, the delivery was outside the allocation.
+    /// A client has reported its final `volume`, under the `id` of its claim. Any other `id` is that of outage water.
     Delivered { id: ClaimHash, volume: f64 },
     /// The cycle has ended without a grant, at a device whose clients have claimed earlier cycles.
     Unclaimed,
@@ -40,53 +57,100 @@ pub enum Event {
     Missed { cycle_count: u16 },
 }
 
-/// One event of a boot.
+impl Event {
+    /// Returns the delivered volume, or 0.
+    pub fn get_volume(&self) -> f64 {
+        if let Self::Delivered { volume, .. } = *self { volume } else { 0.0 }
+    }
+
+    pub(super) fn is_well_formed(&self) -> bool {
+        match *self {
+            Self::Claimed { granted: volume, .. } | Self::Delivered { volume, .. } => {
+                (0.0..=MAX_VOLUME).contains(&volume)
+            }
+            Self::Missed { cycle_count } => (1..=MAX_MISSED_COUNT).contains(&cycle_count),
+            Self::Unclaimed | Self::Offered => true,
+        }
+    }
+}
+
+/// One event of a device.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs)]
 pub struct Entry {
+    /// The first cycle that it is about, under the schedule that the device had.
     pub cycle: u64,
+    /// The Unix time at which that cycle starts under that schedule, or at which outage water has flowed.
+    pub start_ms: u64,
+    /// The end of its last cycle, or `start_ms` for outage water.
+    pub end_ms: u64,
+    /// The manifest that the device ran then. It gives the farm of water in a cycle whose round no ledger has.
+    pub manifest_version: u32,
+    /// The event.
     pub event: Event,
 }
 
 impl Entry {
+    /// Returns the entry under the schedule of `policy`, since a device that was cut off may have missed a change of the
+    /// period. An [`Event::Missed`] keeps only the cycles that it covers entirely, which may be none.
+    pub fn apply_schedule(self, policy: &Policy) -> Option<Self> {
+        let find_cycle = |time_ms| policy.locate_cycle(Duration::from_millis(time_ms)).0;
+        match self.event {
+            Event::Delivered { .. } if self.start_ms == self.end_ms => {
+                Some(Self { cycle: find_cycle(self.start_ms), ..self })
+            }
+            Event::Missed { .. } => {
+                let cycle =
+                    self.start_ms.checked_sub(1).map_or(0, |time_ms| find_cycle(time_ms).saturating_add(1));
+                let cycle_count =
+                    find_cycle(self.end_ms).saturating_sub(cycle).try_into().unwrap_or(u16::MAX);
+                (cycle_count > 0).then_some(Self { cycle, event: Event::Missed { cycle_count }, ..self })
+            }
+            // The device has had the round of this cycle, and so its schedule.
+            _ => Some(self),
+        }
+    }
+
     /// Returns the cycles that this entry is about.
-    pub fn list_cycles(&self) -> core::ops::Range<u64> {
+    pub fn list_cycles(&self) -> Range<u64> {
         let cycle_count = if let Event::Missed { cycle_count } = self.event { cycle_count } else { 1 };
         self.cycle..self.cycle.saturating_add(cycle_count.into())
     }
 
-    /// Returns what this entry adds to its boot's total.
-    pub(super) fn get_volume(&self) -> f64 {
-        if let Event::Delivered { volume, .. } = self.event { volume } else { 0.0 }
+    /// Returns the sequence number of this entry, if the one before it has `previous`.
+    pub(super) fn compute_sequence(&self, previous: u64) -> u64 {
+        previous.saturating_add(1).max(self.cycle.saturating_mul(SEQUENCES_PER_CYCLE).min(MAX_SEQUENCE / 2))
     }
 }
 
-/// Returns `total` plus the volumes of `entries`. The order of the additions is fixed, so equal totals are bit-identical.
-pub(super) fn add_volumes(total: f64, entries: &[Entry]) -> f64 {
-    entries.iter().fold(total, |total, entry| total + entry.get_volume())
+/// The position of a report among the entries of its disk, whose sequence numbers ascend across boots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequences {
+    /// Of the entry before the report, or 0 if there is none. So a reader knows when it lacks entries.
+    pub previous: u64,
+    /// Of the report's first entry.
+    pub first: u64,
+    /// Of its last entry.
+    pub last: u64,
 }
 
-/// Consecutive entries of one boot, and the volume of all its earlier ones.
+/// Consecutive entries of one device.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeliveryReport {
     /// The device.
     pub device: KeyPrefix,
-    /// A random id of the boot that has recorded the entries. A later boot may sign them.
+    /// A random id of the boot that has recorded the entries, or zero in a batch. A report never spans two boots, since a
+    /// restored disk lacks entries between them.
     pub boot: [u8; 6],
-    /// The cycle of that boot's first entry.
-    pub first_cycle: u64,
-    /// The number of that boot's earlier entries.
-    pub first_index: u32,
-    /// The delivered volume in those.
-    pub previous_total: f64,
+    /// The sequence numbers.
+    pub sequences: Sequences,
     /// At least one entry.
     pub entries: Vec<Entry>,
 }
 
 impl DeliveryReport {
-    /// Returns the volume that the boot has delivered up to the last entry.
-    pub fn get_total(&self) -> f64 {
-        add_volumes(self.previous_total, &self.entries)
+    /// Returns the delivered volume in the entries.
+    pub fn sum_volumes(&self) -> f64 {
+        self.entries.iter().map(|entry| entry.event.get_volume()).sum()
     }
 
     /// Returns the cycles that the entries are about, with repetitions.
@@ -94,35 +158,96 @@ impl DeliveryReport {
         self.entries.iter().flat_map(Entry::list_cycles)
     }
 
-    /// Returns the index after the last entry.
-    pub fn get_end_index(&self) -> u32 {
-        self.first_index.saturating_add(self.entries.len() as u32)
+    /// Removes each grant whose delivery is in the report. No bill needs its volume, which has 8 incompressible bytes.
+    pub(super) fn remove_reported_grants(mut self) -> Self {
+        let is_delivery = |entry: &&Entry| matches!(entry.event, Event::Delivered { id: GRANT_ID, .. });
+        let cycles = Vec::from_iter(self.entries.iter().filter(is_delivery).map(|entry| entry.cycle));
+        self.entries.retain(|entry| {
+            !matches!(entry.event, Event::Claimed { id: GRANT_ID, .. }) || !cycles.contains(&entry.cycle)
+        });
+        self
     }
 
-    pub(super) fn is_well_formed(&self) -> bool {
-        let is_valid = |entry: &Entry| match entry.event {
-            Event::Claimed { granted: volume, .. } | Event::Delivered { volume, .. } => {
-                (0.0..=MAX_VOLUME).contains(&volume)
-            }
-            Event::Missed { cycle_count } => (1..=MAX_MISSED_COUNT).contains(&cycle_count),
-            Event::Unclaimed | Event::Offered => true,
-        };
+    fn is_well_formed(&self) -> bool {
+        let Sequences { previous, first, last } = self.sequences;
         (1..=MAX_REPORT_ENTRY_COUNT).contains(&self.entries.len())
-            && (0.0..=MAX_VOLUME * f64::from(u32::MAX)).contains(&self.previous_total)
-            && self.entries.iter().all(is_valid)
-    }
-
-    /// The digest covers no manifest, so that a report outlasts a fleet change.
-    pub(super) fn get_digest(&self, mesh: &Mesh) -> Digest {
-        Digest::compute("delivery report", &(mesh.get_manifest().get_recovery_key(), self))
+            && previous < first
+            && (first..=MAX_SEQUENCE).contains(&last)
+            && self.entries.iter().all(|entry| entry.event.is_well_formed() && entry.cycle <= MAX_SEQUENCE)
     }
 }
 
-/// A [`DeliveryReport`] with its device's signature.
+/// A [`DeliveryReport`] as its device signs it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SignedReport {
-    pub(super) report: DeliveryReport,
-    pub(super) signature: Signature,
+pub struct PackedReport {
+    device: KeyPrefix,
+    boot: [u8; 6],
+    bytes: Vec<u8>,
+}
+
+impl PackedReport {
+    pub(super) fn new(report: &DeliveryReport) -> Self {
+        Self { device: report.device, boot: report.boot, bytes: pack_reports(&[(NodeId(0), report.clone())]) }
+    }
+
+    pub(super) fn unpack_report(&self) -> Option<DeliveryReport> {
+        let [(_, report)] = <[_; 1]>::try_from(unpack_reports(&self.bytes)?).ok()?;
+        Some(DeliveryReport { device: self.device, boot: self.boot, ..report })
+            .filter(DeliveryReport::is_well_formed)
+    }
+
+    /// The digest covers no manifest, so that a report outlasts a fleet change.
+    fn get_digest(&self, mesh: &Mesh) -> Digest {
+        Digest::compute("packed delivery report", &(mesh.get_manifest().get_recovery_key(), self))
+    }
+}
+
+/// Each signer has verified that devices of its shard have signed these reports.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReportBatch {
+    manifest_version: u32,
+    shard: ZoneId,
+    bytes: Vec<u8>,
+}
+
+impl Statement for ReportBatch {
+    const DOMAIN: &'static str = "report batch";
+}
+
+impl ReportBatch {
+    /// Returns the batch of the verified `reports`, unless they are too long or of several shards.
+    pub(super) fn new(mesh: &Mesh, reports: Vec<(NodeId, DeliveryReport)>) -> Option<Self> {
+        let shard = mesh.get_node_shard(reports.first()?.0);
+        let entry_count: usize = reports.iter().map(|(_, report)| report.entries.len()).sum();
+        let is_in_shard = |(node, _): &(NodeId, _)| mesh.get_node_shard(*node) == shard;
+        (entry_count <= MAX_BATCH_ENTRY_COUNT && reports.iter().all(is_in_shard)).then_some(())?;
+        let rows = reports.into_iter().map(|(node, report)| (node, report.remove_reported_grants()));
+        let bytes = pack_reports(&Vec::from_iter(rows));
+        Some(Self { manifest_version: mesh.get_manifest().version, shard, bytes })
+    }
+
+    pub(super) fn get_shard(&self) -> ZoneId {
+        self.shard
+    }
+
+    fn unpack_reports(&self, mesh: &Mesh) -> Option<Vec<(NodeId, DeliveryReport)>> {
+        let complete_report = |(node, report): (NodeId, DeliveryReport)| {
+            (mesh.has_node(node) && mesh.get_node_shard(node) == self.shard && report.is_well_formed())
+                .then(|| (node, DeliveryReport { device: get_key_prefix(mesh, node), ..report }))
+        };
+        unpack_reports(&self.bytes)?.into_iter().map(complete_report).collect()
+    }
+}
+
+/// Reports with their signatures, which have not been verified.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SignedReport {
+    /// Entries that an earlier release has recorded.
+    Format1(format1::SignedReport),
+    /// One report with its device's signature.
+    Device(PackedReport, Signature),
+    /// A shard's reports with the certificate of its planned collecting site.
+    Batch(ReportBatch, Signatures),
 }
 
 /// Returns the [`KeyPrefix`] of `node`, which must be a device of `mesh`.
@@ -131,26 +256,90 @@ pub fn get_key_prefix(mesh: &Mesh, node: NodeId) -> KeyPrefix {
     core::array::from_fn(|index| key[index])
 }
 
+fn find_device(mesh: &Mesh, device: KeyPrefix) -> Option<NodeId> {
+    mesh.get_nodes().find(|node| get_key_prefix(mesh, *node) == device)
+}
+
 impl SignedReport {
-    /// Returns the report without verifying it.
-    pub fn get_report(&self) -> &DeliveryReport {
-        &self.report
+    pub(super) fn sign_report(environment: &Environment, report: &DeliveryReport) -> Self {
+        let packed = PackedReport::new(report);
+        let signature = environment.sign_digest(packed.get_digest(&environment.mesh));
+        Self::Device(packed, signature)
     }
 
     /// Returns the hash of the content and the signature.
     pub fn get_id(&self) -> ReportId {
-        Digest::compute("delivery report id", self).to_prefix()
+        match self {
+            Self::Format1(signed) => signed.get_id(),
+            _ => Digest::compute("signed report id", self).to_prefix(),
+        }
     }
 
-    /// Returns the device of `mesh` that the report names.
-    pub fn find_device(&self, mesh: &Mesh) -> Option<NodeId> {
-        mesh.get_nodes().find(|node| get_key_prefix(mesh, *node) == self.report.device)
+    /// Returns the earliest cycle of its entries without verifying them, or `None` if they are malformed.
+    pub(super) fn find_first_cycle(&self) -> Option<u64> {
+        let reports = match self {
+            Self::Format1(signed) => return signed.report.entries.iter().map(|entry| entry.cycle).min(),
+            Self::Device(PackedReport { bytes, .. }, _) | Self::Batch(ReportBatch { bytes, .. }, _) => {
+                unpack_reports(bytes)?
+            }
+        };
+        reports.iter().flat_map(|(_, report)| &report.entries).map(|entry| entry.cycle).min()
     }
 
-    /// Returns the report and its device, if it is well formed and a device of `mesh` has signed it.
-    pub fn verify_report(&self, mesh: &Mesh, verifier: &dyn Verifier) -> Option<(NodeId, &DeliveryReport)> {
-        let node = self.find_device(mesh).filter(|_| self.report.is_well_formed())?;
-        verify_device(mesh, verifier, node, self.report.get_digest(mesh), &self.signature)
-            .then_some((node, &self.report))
+    /// Returns whether `mesh` has the signers. A retired device, or a batch, needs the manifest of its time.
+    pub(super) fn has_known_signers(&self, mesh: &Mesh) -> bool {
+        match self {
+            Self::Format1(signed) => find_device(mesh, signed.report.device).is_some(),
+            Self::Device(packed, _) => find_device(mesh, packed.device).is_some(),
+            Self::Batch(batch, _) => batch.manifest_version == mesh.get_manifest().version,
+        }
+    }
+
+    /// Returns the reports with their devices, if they are well formed and their signatures are valid under `mesh`.
+    pub fn verify_reports(
+        &self,
+        mesh: &Mesh,
+        verifier: &dyn Verifier,
+    ) -> Option<Vec<(NodeId, DeliveryReport)>> {
+        let (report, digest, signature) = match self {
+            Self::Format1(format1::SignedReport { report, signature }) => {
+                (report.is_well_formed().then(|| report.to_report())?, report.get_digest(mesh), signature)
+            }
+            Self::Device(packed, signature) => (packed.unpack_report()?, packed.get_digest(mesh), signature),
+            Self::Batch(batch, signatures) => {
+                let is_certified = self.has_known_signers(mesh)
+                    && mesh.get_shards().contains(&batch.shard)
+                    && get_batch_threshold(mesh, batch.shard).is_met(mesh, &signatures.list_signers())
+                    && signatures.verify(mesh, verifier, batch.get_digest(mesh));
+                return is_certified.then(|| batch.unpack_reports(mesh))?;
+            }
+        };
+        let node = find_device(mesh, report.device)?;
+        verify_device(mesh, verifier, node, digest, signature).then(|| Vec::from([(node, report)]))
+    }
+}
+
+/// What the receiver of a [`ReportRequest`] is asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReportAction {
+    /// As a replica: acknowledge once the reports are durable.
+    Store,
+    /// As a member of the sender's collecting site: acknowledge once the replicas hold a batch with the reports.
+    Collect,
+    /// As a member of the sender's own site: vote for the batch of the reports.
+    Sign,
+}
+
+/// Reports on their way to the replicas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct ReportRequest {
+    pub action: ReportAction,
+    pub reports: Vec<SignedReport>,
+}
+
+impl ReportRequest {
+    pub(super) fn compute_id(&self) -> Digest {
+        Digest::compute("report request", self)
     }
 }

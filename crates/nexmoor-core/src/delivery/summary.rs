@@ -3,21 +3,19 @@
 //! Invariant: the result depends neither on the order of the reports nor on repetitions.
 
 use alloc::collections::BTreeMap;
-use alloc::vec::Vec;
 
+use super::report::GRANT_ID;
 use super::{ClaimHash, DeliveryReport, Entry, Event};
 
 /// What a device's reports state about one cycle.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CycleDelivery {
-    /// The volume that the agent has granted, if it is known to have granted the cycle.
+    /// The volume that the agent has granted, if that is known. A batch omits it for a grant that has its delivery.
     pub granted: Option<f64>,
     /// The part of `granted` for which no report is known.
     pub unreported: f64,
     /// The reported volume, with or without a claim.
     pub delivered: f64,
-    /// The volume of this or earlier cycles whose entries are lost, and which only a cumulative total shows.
-    pub recovered: f64,
     /// Whether a client has reported a volume, which may be 0.
     pub is_reported: bool,
     /// Whether the device states that it has not granted the cycle.
@@ -26,31 +24,15 @@ pub struct CycleDelivery {
     pub is_offered: Option<bool>,
 }
 
-/// Adds the volume that the totals of each boot have beyond its known entries, at the cycle of the next known entry.
-fn recover_volumes(reports: &mut [&DeliveryReport], cycles: &mut BTreeMap<u64, CycleDelivery>) {
-    reports.sort_by_key(|report| (report.boot, report.first_index));
-    for reports in reports.chunk_by(|first, second| first.boot == second.boot) {
-        let mut known_total = 0.0;
-        for report in reports {
-            if let Some(entry) = report.entries.first().filter(|_| report.previous_total > known_total) {
-                cycles.entry(entry.cycle).or_default().recovered += report.previous_total - known_total;
-            }
-            known_total = report.get_total().max(known_total);
-        }
-    }
-}
-
-/// Returns what the verified `reports` of one device state, by cycle. The sum of `delivered` and `recovered` over all
-/// cycles is the sum of each boot's largest total, less the deliveries that a client has reported to two boots.
+/// Returns what the verified `reports` of one device state, by cycle. A delivery that several reports hold counts once.
 pub fn summarize_reports<'a>(
     reports: impl IntoIterator<Item = &'a DeliveryReport>,
 ) -> BTreeMap<u64, CycleDelivery> {
-    let mut reports = Vec::from_iter(reports);
     let mut cycles = BTreeMap::<u64, CycleDelivery>::new();
     // The granted and the delivered volume of each claim.
     let mut claims = BTreeMap::<(u64, ClaimHash), [Option<f64>; 2]>::new();
     let raise_volume = |held: &mut Option<f64>, volume: f64| *held = Some(volume.max(held.unwrap_or(0.0)));
-    for entry @ &Entry { cycle, event } in reports.iter().flat_map(|report| &report.entries) {
+    for entry @ &Entry { cycle, event, .. } in reports.into_iter().flat_map(|report| &report.entries) {
         match event {
             Event::Claimed { id, granted } => {
                 raise_volume(&mut claims.entry((cycle, id)).or_default()[0], granted)
@@ -69,16 +51,17 @@ pub fn summarize_reports<'a>(
             }
         }
     }
-    for ((cycle, _), [granted, delivered]) in claims {
+    for ((cycle, id), [granted, delivered]) in claims {
         let delivery = cycles.entry(cycle).or_default();
         if let Some(granted) = granted {
             *delivery.granted.get_or_insert(0.0) += granted;
             delivery.unreported += if delivered.is_some() { 0.0 } else { granted };
+        }
+        if granted.is_some() || id == GRANT_ID {
             (delivery.is_unclaimed, delivery.is_offered) = (false, Some(true));
         }
         delivery.delivered += delivered.unwrap_or(0.0);
         delivery.is_reported |= delivered.is_some();
     }
-    recover_volumes(&mut reports, &mut cycles);
     cycles
 }

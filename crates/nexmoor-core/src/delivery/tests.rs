@@ -2,69 +2,144 @@ use alloc::string::ToString;
 use alloc::vec::Vec;
 use core::convert::Infallible;
 
-use super::accounts::MAX_ACCOUNT_COUNT;
+use super::accounts::{MAX_ENTRY_COUNT, build_reports};
+use super::packing::{pack_reports, unpack_reports};
+use super::report::GRANT_ID;
 use super::*;
-use crate::archive::{MAX_ARCHIVE_BYTES, PartStatus, RETENTION_TIME};
-use crate::crypto::{Digest, Signature, encode_value};
+use crate::archive::{PartStatus, RETENTION_TIME};
+use crate::crypto::{Digest, Signature, decode_value, encode_value};
+use crate::environment::Environment;
 use crate::wire::PartKey;
 use crate::{Instant, NodeId, Round};
 
 const DEVICE: KeyPrefix = [1; 8];
+const FIRST_CYCLE: u64 = 6_000_000;
+const PERIOD: Duration = Duration::from_secs(300);
 
 fn create_boot(index: usize) -> Claims {
     Claims::new(Digest::compute("boot", &index).to_prefix())
 }
 
+fn create_policy() -> Policy {
+    Policy { period: PERIOD, ..Policy::default() }
+}
+
+fn create_view(cycle: u64, share: f64) -> CycleView {
+    let allocation = Some(Allocation { round: Round(cycle), share, is_absent: false });
+    let bounds_ms = get_cycle_bounds_ms(&create_policy(), cycle);
+    CycleView { cycle, bounds_ms, confirmed_round: Some(Round(1)), allocation, ..CycleView::default() }
+}
+
+fn draw_volume(cycle: u64) -> f64 {
+    Digest::compute("volume", &cycle).to_short() as f64 / u64::MAX as f64 * 3.0
+}
+
+/// Reports `volume` in `cycle`, under an id that only `cycle` has. Without a claim of that id, it is outage water.
 fn report_volume(
     claims: &Claims,
     accounts: &mut Accounts,
     cycle: u64,
     volume: f64,
 ) -> Result<bool, ReportError> {
-    let (_, is_new) = claims.report_delivery(accounts, (cycle.to_le_bytes(), volume), cycle, 0..=u64::MAX)?;
-    Ok(is_new)
+    let (policy, time) = (create_policy(), DeliveryTime::Age(Duration::ZERO));
+    let context = (1, &policy, policy.get_cycle_start(cycle));
+    Ok(claims.report_delivery(accounts, context, (cycle.to_le_bytes(), volume), time)?.1)
+}
+
+fn deliver_cycle(claims: &mut Claims, accounts: &mut Accounts, cycle: u64, volume: f64) {
+    let view = create_view(cycle, volume * 1.1);
+    claims.observe_cycle(accounts, &view);
+    claims.claim_cycle(accounts, &view, (cycle.to_le_bytes(), None), Some(f64::INFINITY)).unwrap();
+    assert_eq!(report_volume(claims, accounts, cycle, volume), Ok(true));
 }
 
 fn replicate_accounts(accounts: &mut Accounts) -> Vec<DeliveryReport> {
     let mut reports = Vec::new();
+    while accounts.has_backlog() {
+        for report in build_reports(DEVICE, accounts.list_entries(accounts.get_replicated_sequence())) {
+            assert!(accounts.mark_replicated(report.sequences));
+            reports.push(report);
+        }
+    }
+    reports
+}
+
+/// Writes the pages of `history` that are due, and returns them.
+fn write_history(
+    history: &mut History,
+    environment: &Environment,
+    accounts: &mut Accounts,
+) -> Vec<HistoryPage> {
+    history.build_pages(environment, accounts);
+    let pages = history.take_unsaved_pages(accounts);
+    assert!(history.take_unsaved_pages(accounts).is_empty());
+    pages
+}
+
+/// Returns all that a recorder gets from `history`.
+fn read_history(history: &History, environment: &Environment, accounts: &Accounts) -> Vec<DeliveryReport> {
+    let mut reports: Vec<DeliveryReport> = Vec::new();
     loop {
-        let Some(report) = accounts.list_next_reports(DEVICE).next() else { return reports };
-        assert!(report.is_well_formed());
-        accounts.mark_replicated(&report);
-        reports.push(report);
+        let signed =
+            history.sign_reports(environment, accounts, reports.last().map_or(0, |last| last.sequences.last));
+        if signed.is_empty() {
+            return reports;
+        }
+        reports.extend(signed.iter().map(|signed| match signed {
+            SignedReport::Device(packed, _) => packed.unpack_report().unwrap(),
+            _ => panic!("{signed:?} is not signed by its device"),
+        }));
     }
 }
 
 fn compute_bill<'a>(reports: impl IntoIterator<Item = &'a DeliveryReport>) -> f64 {
-    summarize_reports(reports).values().map(|delivery| delivery.delivered + delivery.recovered).sum()
+    summarize_reports(reports).values().map(|delivery| delivery.delivered).sum()
 }
 
-/// Returns the unsigned report of the delivery with `index` of one boot of `device`.
+/// Returns the report of a claim and its delivery in `cycle`, which follows that of the previous cycle.
+fn create_delivery(cycle: u64, volume: f64) -> DeliveryReport {
+    let (mut claims, mut accounts) = (create_boot(0), Accounts::default());
+    deliver_cycle(&mut claims, &mut accounts, cycle - 1, 1.0);
+    replicate_accounts(&mut accounts);
+    deliver_cycle(&mut claims, &mut accounts, cycle, volume);
+    replicate_accounts(&mut accounts).remove(0)
+}
+
+/// Returns the unsigned report of the delivery with `index` at `device`.
 fn create_report(device: u8, index: u32) -> SignedReport {
-    let entry = Entry { cycle: index.into(), event: Event::Delivered { id: [2; 8], volume: 1.0 } };
-    let report = DeliveryReport {
-        device: [device; 8],
-        boot: [3; 6],
-        first_cycle: 0,
-        first_index: index,
-        previous_total: index.into(),
-        entries: Vec::from([entry]),
-    };
-    SignedReport { report, signature: Signature::from_bytes(&[4; 64]) }
+    let report =
+        DeliveryReport { device: [device; 8], ..create_delivery(FIRST_CYCLE + u64::from(index), 1.0) };
+    SignedReport::Device(PackedReport::new(&report), Signature::from_bytes(&[4; 64]))
 }
 
 fn create_replica(generation: u8, indexes: impl Iterator<Item = u32>) -> Replica {
     let mut replica = Replica::new([generation; 6]);
-    indexes.for_each(|index| replica.insert_report(Instant(0), DEVICE, create_report(1, index)));
+    indexes.for_each(|index| replica.insert_report(Duration::ZERO, DEVICE, create_report(1, index)));
     replica
+}
+
+fn create_format1_report() -> format1::SignedReport {
+    let events = [
+        (5, Event::Delivered { id: [2; 8], volume: 1.0 }),
+        (7, Event::Claimed { id: [6; 8], granted: 2.0 }),
+        (7, Event::Unclaimed),
+        (7, Event::Offered),
+        (8, Event::Missed { cycle_count: 9 }),
+    ];
+    let entries = events.map(|(cycle, event)| format1::Entry { cycle, event }).into();
+    let report = format1::Report {
+        device: DEVICE,
+        boot: [3; 6],
+        first_cycle: 0,
+        first_index: 5,
+        previous_total: 5.0,
+        entries,
+    };
+    format1::SignedReport { report, signature: Signature::from_bytes(&[4; 64]) }
 }
 
 #[test]
 fn the_encoding_of_a_report_is_frozen() {
-    let mut signed = create_report(1, 5);
-    let events = [Event::Claimed { id: [6; 8], granted: 2.0 }, Event::Unclaimed, Event::Offered];
-    signed.report.entries.extend(events.map(|event| Entry { cycle: 7, event }));
-    signed.report.entries.push(Entry { cycle: 8, event: Event::Missed { cycle_count: 9 } });
     let [five, one, two] = [5.0_f64, 1.0, 2.0].map(f64::to_le_bytes);
     let expected: [&[u8]; 12] = [
         &[1; 8],
@@ -80,19 +155,59 @@ fn the_encoding_of_a_report_is_frozen() {
         &[7, 2, 7, 3, 8, 4, 9],
         &[4; 64],
     ];
-    assert_eq!(encode_value(&signed), expected.concat());
+    assert_eq!(encode_value(&create_format1_report()), expected.concat());
+}
+
+/// Returns reports with every kind of entry.
+fn create_varied_reports() -> Vec<(NodeId, DeliveryReport)> {
+    let strip_report = |report| DeliveryReport { device: [0; 8], boot: [0; 6], ..report };
+    let mut varied = create_format1_report().report.to_report();
+    varied.sequences = Sequences { previous: 0, first: 9, last: 1 << 61 };
+    varied.entries[3].manifest_version = 100_001;
+    (varied.entries[1].start_ms, varied.entries[2].end_ms) = (u64::MAX, 77);
+    let reports = [create_delivery(FIRST_CYCLE, 0.1 + 0.2), varied, create_delivery(FIRST_CYCLE, -0.0)];
+    [7, 3, 3].map(NodeId).into_iter().zip(reports.map(strip_report)).collect()
+}
+
+#[test]
+fn packed_reports_keep_their_bits_and_their_encoding_is_frozen() {
+    let (reports, bytes) = (create_varied_reports(), pack_reports(&create_varied_reports()));
+    assert_eq!(encode_value(&unpack_reports(&bytes).unwrap()), encode_value(&reports));
+    assert_eq!((bytes.len(), Digest::compute("test", &bytes).to_short()), (180, 10_087_996_772_993_624_031));
+    assert!((0..bytes.len()).all(|length| unpack_reports(&bytes[..length]).is_none()));
+    for bit in 0..8 * bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(unpack_reports(&damaged).is_none_or(|reports| reports.len() <= 256));
+    }
+}
+
+#[test]
+fn a_delivery_in_a_batch_takes_little_more_than_the_digits_of_its_volume() {
+    let measure_batch = |convert_volume: fn(f64) -> f64| {
+        let create_row = |index: u32| {
+            let report = create_delivery(FIRST_CYCLE, convert_volume(draw_volume(index.into())));
+            (NodeId(1000 + index), report.remove_reported_grants())
+        };
+        pack_reports(&Vec::from_iter((0..62).map(create_row))).len()
+    };
+    let lengths = [measure_batch(|volume| libm::round(volume * 1e3) / 1e3), measure_batch(|volume| volume)];
+    assert!(lengths[0] < 62 * 2 + 30 && lengths[1] < 62 * 7 + 30, "{lengths:?}");
 }
 
 #[test]
 fn a_report_with_an_invalid_volume_or_length_is_malformed() {
     let is_well_formed = |edit: fn(&mut DeliveryReport)| {
-        let mut report = create_report(1, 0).report;
+        let mut report = create_delivery(FIRST_CYCLE, 1.0);
         edit(&mut report);
-        report.is_well_formed()
+        PackedReport::new(&report).unpack_report().is_some()
     };
     assert!(is_well_formed(|_| ()));
     assert!(!is_well_formed(|report| report.entries.clear()));
-    assert!(!is_well_formed(|report| report.previous_total = f64::NAN));
+    assert!(!is_well_formed(|report| report.sequences.previous = report.sequences.last));
+    assert!(!is_well_formed(
+        |report| report.entries[0].event = Event::Delivered { id: [0; 8], volume: f64::NAN }
+    ));
     assert!(
         !is_well_formed(|report| report.entries[0].event = Event::Delivered { id: [0; 8], volume: -1.0 })
     );
@@ -101,40 +216,135 @@ fn a_report_with_an_invalid_volume_or_length_is_malformed() {
 
 #[test]
 fn a_long_outage_keeps_the_state_bounded_and_loses_no_volume() {
-    let mut accounts = Accounts::default();
-    for cycle in 0..5000 {
+    let (environment, mut history, mut accounts) =
+        (Environment::for_ring(4), History::default(), Accounts::default());
+    for cycle in FIRST_CYCLE..FIRST_CYCLE + 5000 {
         assert_eq!(report_volume(&create_boot(cycle as usize / 100), &mut accounts, cycle, 0.5), Ok(true));
+        write_history(&mut history, &environment, &mut accounts);
     }
-    assert!(encode_value(&accounts).len() < 12_000);
-    let reports = replicate_accounts(&mut accounts);
-    assert_eq!(compute_bill(&reports), 2500.0);
-    assert!(encode_value(&accounts).len() < 1500);
-    assert_eq!(report_volume(&create_boot(50), &mut accounts, 4950, 0.5), Ok(false));
+    assert!(encode_value(&accounts).len() < 20_000);
+    let mut reports = replicate_accounts(&mut accounts);
+    assert!(reports[0].sequences.previous > 0 && encode_value(&accounts).len() < 1500);
+    reports.extend(read_history(&history, &environment, &accounts));
+    let cycles = summarize_reports(&reports);
+    assert!(cycles.len() == 5000 && cycles.values().all(|delivery| delivery.delivered == 0.5));
+    assert_eq!(report_volume(&create_boot(50), &mut accounts, FIRST_CYCLE + 4970, 0.5), Ok(false));
 }
 
 #[test]
-fn too_many_unreplicated_boots_refuse_a_report_instead_of_dropping_one() {
+fn a_restarted_device_has_each_delivery_of_35_days_in_a_bounded_history() {
+    let (environment, mut history, mut accounts) =
+        (Environment::for_ring(4), History::default(), Accounts::default());
+    let (mut claims, mut pages, end_cycle) = (create_boot(0), Vec::new(), FIRST_CYCLE + 70 * 288);
+    assert_eq!(environment.mesh.get_policy().period, PERIOD);
+    for cycle in FIRST_CYCLE..end_cycle {
+        if cycle % 288 == 0 {
+            claims = create_boot(cycle as usize);
+        }
+        deliver_cycle(&mut claims, &mut accounts, cycle, draw_volume(cycle));
+        replicate_accounts(&mut accounts);
+        pages.extend(write_history(&mut history, &environment, &mut accounts));
+    }
+    assert!(encode_value(&accounts).len() < 2500 && encode_value(&pages).len() < 70 * 288 * 24);
+    let mut restored = History::default();
+    pages.into_iter().for_each(|page| restored.insert_page(&environment, page));
+    let cycles = summarize_reports(&read_history(&restored, &environment, &accounts));
+    assert!(cycles.len() < 65 * 288, "{} cycles", cycles.len());
+    assert!((end_cycle - 35 * 288..end_cycle).all(|cycle| cycles[&cycle].delivered == draw_volume(cycle)));
+}
+
+#[test]
+fn too_many_entries_without_a_second_copy_refuse_a_report_instead_of_dropping_one() {
     let mut accounts = Accounts::default();
-    for index in 0..MAX_ACCOUNT_COUNT {
+    for index in 0..MAX_ENTRY_COUNT {
         report_volume(&create_boot(index), &mut accounts, index as u64, 1.0).unwrap();
     }
-    let claims = create_boot(MAX_ACCOUNT_COUNT);
+    let claims = create_boot(MAX_ENTRY_COUNT);
     assert_eq!(report_volume(&claims, &mut accounts, 1000, 1.0), Err(ReportError::BacklogFull));
-    assert_eq!(compute_bill(&replicate_accounts(&mut accounts)), MAX_ACCOUNT_COUNT as f64);
+    assert_eq!(compute_bill(&replicate_accounts(&mut accounts)), MAX_ENTRY_COUNT as f64);
     assert_eq!(report_volume(&claims, &mut accounts, 1000, 1.0), Ok(true));
 }
 
 #[test]
-fn any_subset_of_the_reports_bills_the_largest_total() {
-    let reports = Vec::from_iter((0..6).map(|index| create_report(1, index).report));
+fn any_subset_of_overlapping_reports_bills_each_of_its_deliveries_once() {
+    let reports = Vec::from_iter((0..6).map(|index| create_delivery(FIRST_CYCLE + index, 1.0)));
     for mask in 1..64_u32 {
-        let subset = reports.iter().filter(|report| mask >> report.first_index & 1 == 1);
-        assert_eq!(
-            compute_bill(subset.clone().rev().chain(subset)),
-            f64::from(mask.ilog2() + 1),
-            "mask {mask}"
-        );
+        let subset =
+            reports.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1).map(|(_, report)| report);
+        let batched = Vec::from_iter(subset.clone().cloned().map(DeliveryReport::remove_reported_grants));
+        assert_eq!(compute_bill(subset.rev().chain(&batched)), f64::from(mask.count_ones()), "mask {mask}");
     }
+}
+
+#[test]
+fn the_latest_32_claims_are_remembered_among_any_other_entries_and_an_older_one_is_refused() {
+    let (mut claims, mut accounts) = (create_boot(0), Accounts::default());
+    for cycle in FIRST_CYCLE..FIRST_CYCLE + 33 * 4 {
+        match cycle % 4 {
+            0 => deliver_cycle(&mut claims, &mut accounts, cycle, 1.5),
+            1 => _ = claims.observe_cycle(&mut accounts, &create_view(cycle, 1.0)),
+            _ => _ = report_volume(&claims, &mut accounts, cycle, 0.5).unwrap(),
+        }
+        replicate_accounts(&mut accounts);
+    }
+    let policy = create_policy();
+    let replies = [FIRST_CYCLE + 4, FIRST_CYCLE].map(|cycle| {
+        let context = (1, &policy, policy.get_cycle_start(FIRST_CYCLE + 200));
+        let reply =
+            claims.report_delivery(&mut accounts, context, (cycle.to_le_bytes(), 1.5), DeliveryTime::Claim);
+        reply.map(|(delivery, is_new)| (delivery.cycle, is_new))
+    });
+    assert_eq!(replies, [Ok((FIRST_CYCLE + 4, false)), Err(ReportError::UnknownClaim)]);
+}
+
+#[test]
+fn converted_accounts_send_their_former_reports_and_close_their_open_claim() {
+    let format1::Report { boot, first_cycle, first_index, previous_total, entries, .. } =
+        create_format1_report().report;
+    let account =
+        format1::Account { boot, first_cycle, first_index, previous_total, entries, replicated_end: 5 };
+    let bytes = encode_value(&format1::Accounts { accounts: Vec::from([account]), ..Default::default() });
+    let mut accounts = Accounts::from(decode_value::<format1::Accounts>(&bytes).unwrap());
+    let former = Vec::from_iter(accounts.list_format1_reports(DEVICE));
+    assert_eq!(former, [create_format1_report().report]);
+    accounts.mark_format1_replicated(&former[0]);
+    let (policy, claims) = (create_policy(), create_boot(0));
+    let replies = [([2; 8], 1.0), ([6; 8], 1.75)].map(|delivery| {
+        claims
+            .report_delivery(&mut accounts, (1, &policy, PERIOD * 20), delivery, DeliveryTime::Claim)
+            .unwrap()
+            .1
+    });
+    assert_eq!(replies, [false, true]);
+    let cycles = summarize_reports(replicate_accounts(&mut accounts).iter().chain([&former[0].to_report()]));
+    assert_eq!([cycles[&5].delivered, cycles[&7].delivered, cycles[&7].unreported], [1.0, 1.75, 0.0]);
+}
+
+#[test]
+fn entries_of_a_former_schedule_are_dated_by_their_time() {
+    let (former, mut policy) = (create_policy(), Policy { period: PERIOD * 3, ..create_policy() });
+    policy.continue_schedule(&former, 2, former.get_cycle_start(FIRST_CYCLE + 2), false);
+    let [start_ms, end_ms] =
+        [FIRST_CYCLE, FIRST_CYCLE + 10].map(|cycle| get_cycle_bounds_ms(&former, cycle)[0]);
+    let missed = Entry {
+        cycle: FIRST_CYCLE,
+        start_ms,
+        end_ms,
+        manifest_version: 1,
+        event: Event::Missed { cycle_count: 10 },
+    };
+    assert_eq!(missed.apply_schedule(&former), Some(missed));
+    assert_eq!(missed.apply_schedule(&policy).unwrap().list_cycles(), FIRST_CYCLE..FIRST_CYCLE + 5);
+    let water = Entry {
+        cycle: FIRST_CYCLE + 10,
+        start_ms: end_ms,
+        event: Event::Delivered { id: [1; 8], volume: 1.0 },
+        ..missed
+    };
+    assert_eq!(water.apply_schedule(&policy).unwrap().cycle, FIRST_CYCLE + 5);
+    let granted =
+        Entry { end_ms: end_ms + 1, event: Event::Delivered { id: GRANT_ID, volume: 1.0 }, ..water };
+    assert_eq!(granted.apply_schedule(&policy), Some(granted));
 }
 
 #[test]
@@ -167,8 +377,7 @@ fn a_repeated_claim_never_gets_more_than_an_earlier_reply() {
 #[test]
 fn a_cycle_with_outage_water_is_not_granted() {
     let (mut claims, mut accounts) = (create_boot(0), Accounts::default());
-    let allocation = Some(Allocation { round: Round(2), share: 1.0, is_absent: false });
-    let view = CycleView { cycle: 5, confirmed_round: Some(Round(1)), allocation, ..CycleView::default() };
+    let view = create_view(5, 1.0);
     claims.observe_cycle(&mut accounts, &view);
     report_volume(&claims, &mut accounts, 5, 0.5).unwrap();
     assert_eq!(
@@ -180,30 +389,62 @@ fn a_cycle_with_outage_water_is_not_granted() {
 #[test]
 fn a_flood_of_reports_displaces_only_those_of_its_sender() {
     let mut replica = create_replica(0, 0..20);
-    for index in 0..20_000 {
-        replica.insert_report(Instant(0), [9; 8], create_report(9, index));
+    for index in 0..8000 {
+        replica.insert_report(Duration::ZERO, [9; 8], create_report(9, index));
         assert!(replica.count_bytes() <= MAX_REPLICA_BYTES);
     }
-    assert_eq!(replica.list_reports().filter(|signed| signed.report.device == DEVICE).count(), 20);
+    assert!((0..20).all(|index| replica.list_reports().any(|signed| *signed == create_report(1, index))));
 }
 
 #[test]
-fn the_last_report_of_a_boot_never_expires_and_is_rewritten_before_the_log_drops_it() {
-    let mut replica = create_replica(0, 0..5);
-    assert_eq!(replica.take_changes(Instant(0), Duration::ZERO).len(), 5);
-    assert_eq!(replica.list_rewrites(Instant(0), 0).len(), 1);
-    assert_eq!(replica.list_rewrites(Instant(0), 1000).len(), 0);
-    assert_eq!(replica.list_rewrites(Instant(0), MAX_ARCHIVE_BYTES / 2).len(), 1);
-    let later = Instant(0) + RETENTION_TIME;
-    replica.insert_report(later, [2; 8], create_report(2, 0));
-    assert_eq!(Vec::from_iter(replica.list_reports()), [&create_report(2, 0), &create_report(1, 4)]);
+fn a_full_replica_drops_its_oldest_reports_whatever_their_boots() {
+    let mut replica = Replica::default();
+    let create_boot_report = |index: u64| {
+        let report = DeliveryReport {
+            boot: create_boot(index as usize).boot,
+            ..create_delivery(FIRST_CYCLE + index, 1.0)
+        };
+        SignedReport::Device(PackedReport::new(&report), Signature::from_bytes(&[4; 64]))
+    };
+    (0..4000).for_each(|index| replica.insert_report(Duration::ZERO, DEVICE, create_boot_report(index)));
+    (4000..5000).for_each(|index| replica.insert_report(Duration::ZERO, DEVICE, create_report(1, index)));
+    assert!(replica.list_reports().count() < 4000);
+    assert!(
+        replica
+            .list_reports()
+            .take(1000)
+            .cloned()
+            .eq((4000..5000).rev().map(|index| create_report(1, index)))
+    );
+}
 
-    let mut changes = replica.list_rewrites(later, 0);
-    replica.remove_report(create_report(2, 0).get_id());
+#[test]
+fn a_restored_replica_lacks_what_it_has_handed_over_and_rewrites_the_reports_of_an_earlier_release() {
+    let mut replica = create_replica(0, 0..2);
+    let mut changes = replica.take_changes(Instant(0), Duration::ZERO);
+    replica.remove_report(create_report(1, 0).get_id());
     changes.extend(replica.take_changes(Instant(0), Duration::ZERO));
     let mut restored = Replica::default();
-    restored.restore_changes(Instant(0), changes);
-    assert_eq!(Vec::from_iter(restored.list_reports()), [&create_report(1, 4)]);
+    restored.restore_changes(
+        PERIOD,
+        changes,
+        [format1::ReplicaChange::Stored(DEVICE, create_format1_report())].into(),
+    );
+    let former = SignedReport::Format1(create_format1_report());
+    assert_eq!(Vec::from_iter(restored.list_reports()), [&former, &create_report(1, 1)]);
+    let rewritten = restored.take_changes(Instant(0), Duration::ZERO);
+    assert!(matches!(&rewritten[..], [ReplicaChange::Stored(_, _, signed)] if *signed == former));
+}
+
+#[test]
+fn a_handover_omits_only_old_reports_that_a_recorder_has_passed() {
+    let mut replica = create_replica(0, 0..5);
+    replica.read_index_page(3, (Duration::ZERO, PERIOD));
+    let counts = [RETENTION_TIME, RETENTION_TIME * 2].map(|time| {
+        replica.remove_fetched_reports(time);
+        replica.list_reports().count()
+    });
+    assert_eq!(counts, [5, 2]);
 }
 
 #[test]
@@ -222,7 +463,7 @@ fn the_reports_of_one_interval_share_a_write_and_wait_for_it() {
     assert_eq!(replica.take_changes(Instant(0), interval).len(), 1);
     for index in 1..4 {
         let now = Instant(0) + Duration::from_secs(index.into());
-        replica.insert_report(now, DEVICE, create_report(1, index));
+        replica.insert_report(Duration::ZERO, DEVICE, create_report(1, index));
         replica.queue_acknowledgment(NodeId(index), Digest::default());
         assert!(replica.take_changes(now, interval).is_empty() && !replica.has_due_acknowledgments());
     }
@@ -237,24 +478,32 @@ fn the_reports_of_one_interval_share_a_write_and_wait_for_it() {
 fn fetch_reports(
     fetch: &mut ReportFetch,
     unix_s: f64,
-    replicas: &[Replica],
+    replicas: &mut [Replica],
     is_garbling: bool,
 ) -> (usize, usize) {
     let names = Vec::from_iter((0..replicas.len()).map(|index| index.to_string()));
     let (mut new_count, mut transfer_count) = (0, 0);
     while !fetch.is_caught_up(unix_s) {
-        let Ok(reports) = fetch.poll_reports(unix_s, 1.0, &names, |name, key| {
-            let replica = &replicas[name.parse::<usize>().unwrap()];
-            if key.region == Some(PartKey::REPORT_INDEX_REGION) {
-                return Ok::<_, Infallible>(PartStatus::Complete(encode_value(
-                    &replica.build_index_page(key.cycle),
-                )));
-            }
-            let mut reports = Vec::from_iter(replica.select_reports(key.cycle).into_iter().cloned());
-            reports[0].report.previous_total += f64::from(u8::from(is_garbling && name == "0"));
-            transfer_count += reports.len();
-            Ok(PartStatus::Complete(encode_value(&reports)))
-        });
+        let Ok(reports) = fetch.poll_reports(
+            unix_s,
+            1.0,
+            &names,
+            |_| false,
+            |name, key| {
+                let replica = &mut replicas[name.parse::<usize>().unwrap()];
+                if key.region == Some(PartKey::REPORT_INDEX_REGION) {
+                    return Ok::<_, Infallible>(PartStatus::Complete(encode_value(
+                        &replica.read_index_page(key.cycle, (Duration::ZERO, PERIOD)),
+                    )));
+                }
+                let mut reports = Vec::from_iter(replica.select_reports(key.cycle).into_iter().cloned());
+                if is_garbling && name == "0" {
+                    reports[0] = create_report(2, 0);
+                }
+                transfer_count += reports.len();
+                Ok(PartStatus::Complete(encode_value(&reports)))
+            },
+        );
         new_count += reports.len();
     }
     (new_count, transfer_count)
@@ -264,16 +513,26 @@ fn fetch_reports(
 fn a_recorder_downloads_each_report_once_and_follows_a_holders_restart() {
     let (mut fetch, mut replicas) =
         (ReportFetch::default(), [create_replica(0, 0..150), create_replica(0, 100..200)]);
-    assert_eq!(fetch_reports(&mut fetch, 0.0, &replicas, false), (200, 200));
+    assert_eq!(fetch_reports(&mut fetch, 0.0, &mut replicas, false), (200, 200));
     replicas[0] = create_replica(1, 195..205);
-    assert_eq!(fetch_reports(&mut fetch, 1.0, &replicas, false), (5, 5));
+    assert_eq!(fetch_reports(&mut fetch, 1.0, &mut replicas, false), (5, 5));
 }
 
 #[test]
 fn a_garbled_report_is_taken_from_another_holder_or_requested_again() {
-    let replicas = [create_replica(0, 0..3), create_replica(0, 0..3)];
-    assert_eq!(fetch_reports(&mut ReportFetch::default(), 0.0, &replicas, true).0, 3);
+    let mut replicas = [create_replica(0, 0..3), create_replica(0, 0..3)];
+    assert_eq!(fetch_reports(&mut ReportFetch::default(), 0.0, &mut replicas, true).0, 3);
     let mut fetch = ReportFetch::default();
-    assert_eq!(fetch_reports(&mut fetch, 0.0, &replicas[..1], true).0, 2);
-    assert_eq!(fetch_reports(&mut fetch, 1.0, &replicas[..1], false), (1, 1));
+    assert_eq!(fetch_reports(&mut fetch, 0.0, &mut replicas[..1], true).0, 2);
+    assert_eq!(fetch_reports(&mut fetch, 1.0, &mut replicas[..1], false), (1, 1));
+}
+
+#[test]
+fn a_later_recorder_lists_only_the_reports_that_may_have_arrived_since_its_predecessor() {
+    let mut replicas = [create_replica(0, 0..100)];
+    replicas[0].insert_report(RETENTION_TIME, DEVICE, create_report(1, 100));
+    let now_s = 2.0 * RETENTION_TIME.as_secs_f64();
+    let counts = [0.0, now_s]
+        .map(|start_s| fetch_reports(&mut ReportFetch::new(start_s), now_s, &mut replicas, false).0);
+    assert_eq!(counts, [101, 1]);
 }

@@ -77,6 +77,10 @@ pub(crate) enum Topic {
     /// Of delivery reports, each by the index of the copy.
     OwnReports(usize),
     HeldReports(usize),
+    BatchedReports(usize),
+    /// From a device to its collector, and from that to its signers.
+    CollectedReports,
+    SignReports,
 }
 
 /// The value of a topic.

@@ -19,6 +19,7 @@ impl PartKey {
     /// The `region` that names a recent manifest, whose version is in `cycle`. An agent serves it only to its own clients.
     pub const MANIFEST_REGION: ZoneId = ZoneId(u32::MAX - 1);
     /// The `region` that names a page of the asked holder's delivery reports, from the serial number in `cycle` on.
+    /// From 2^40 on, `cycle` is that plus the Unix time from which the reports have arrived.
     pub const REPORT_INDEX_REGION: ZoneId = ZoneId(u32::MAX - 3);
     /// The `region` that names some of those reports. The upper half of `cycle` is a serial number, and the lower half a
     /// bit mask of the offsets from it.
@@ -29,11 +30,13 @@ impl PartKey {
     pub const HEALTH_PAGE_REGION: ZoneId = ZoneId(u32::MAX - 6);
     /// The `region` that names the asked device's [`StepLog`](crate::health::StepLog) of `cycle`.
     pub const STEP_REGION: ZoneId = ZoneId(u32::MAX - 7);
+    /// The `region` that names signed reports of the asked device's own entries, after the sequence number in `cycle`.
+    pub const HISTORY_REGION: ZoneId = ZoneId(u32::MAX - 8);
 
     /// Returns whether the part is about delivery reports or health, so that the content may differ when it is fetched
     /// again.
     pub(crate) fn has_reports(self) -> bool {
-        self.region.is_some_and(|region| (Self::STEP_REGION..=Self::REPORT_INDEX_REGION).contains(&region))
+        self.region.is_some_and(|region| (Self::HISTORY_REGION..=Self::REPORT_INDEX_REGION).contains(&region))
     }
 }
 

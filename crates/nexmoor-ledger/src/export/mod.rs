@@ -21,8 +21,8 @@ pub use self::periods::BillingPeriod;
 use self::periods::PeriodExporter;
 use crate::receipts::read_offers;
 use crate::{
-    BilledCycle, CycleRow, DeviceRow, DeviceState, Gap, Ledger, LedgerError, LedgerManifest, UnlistedDevice,
-    Volumes, find_allocation_stage, list_cycles_and_gaps,
+    BilledCycle, CycleRow, DeviceRow, DeviceState, Gap, Ledger, LedgerError, LedgerManifest, MissingReports,
+    UnlistedDevice, Volumes, find_allocation_stage, list_cycles_and_gaps,
 };
 
 /// The last second that RFC 3339 can state.
@@ -81,6 +81,10 @@ pub struct ExportReport {
     pub gaps: Vec<Gap>,
     /// The cycles whose sum `released` may be too low, oldest first.
     pub unconfirmed_cycles: Vec<UnconfirmedCycle>,
+    /// The reports that are known to exist, and that the ledger lacks.
+    pub missing_reports: MissingReports,
+    /// The delivered volume before the ledger's first cycle, which an export without a start omits.
+    pub earlier_volume: f64,
 }
 
 /// Returns the selected ones of all `devices` of `cycle` that are `absent` although its certificates do not say so.
@@ -198,6 +202,9 @@ pub fn export_csv(
     options: &ExportOptions,
     output: impl Write,
 ) -> Result<ExportReport, LedgerError> {
+    // A report that arrives during the export may be in none of its lines.
+    let missing_reports =
+        ledger.find_missing_reports(&options.interval_s, |device, farm| options.is_selected(device, farm))?;
     let (rows, gaps) = list_cycles_and_gaps(ledger, registry, &options.interval_s)?;
     let mut items = Vec::from_iter(gaps.iter().map(|gap| (gap.start_unix_s, Item::Gap(gap))));
     items.extend(rows.iter().map(|row| (row.start_unix_s, Item::Recorded(row))));
@@ -240,7 +247,14 @@ pub fn export_csv(
         }
     }
     exporter.finish_export()?;
-    Ok(ExportReport { volumes, gaps, unconfirmed_cycles })
+    let mut earlier_volume = 0.0;
+    if let Some(first) = ledger.find_next_cycle(0.0)?.filter(|_| options.interval_s.start <= 0.0) {
+        for cycle in ledger.list_reported_cycles(0..first.cycle)? {
+            let devices = ledger.read_unrecorded_cycle(cycle)?.into_iter().filter(is_selected);
+            earlier_volume += devices.map(|device| device.volumes.delivered).sum::<f64>();
+        }
+    }
+    Ok(ExportReport { volumes, gaps, unconfirmed_cycles, missing_reports, earlier_volume })
 }
 
 #[cfg(test)]

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::delivery::DeliveryTime;
+use nexmoor_core::crypto::{Signature, encode_value};
+use nexmoor_core::delivery::{DeliveryTime, Event, format1, get_key_prefix};
 use nexmoor_ledger::{BillingPeriod, DeviceRow, DeviceState, ExportOptions, Grouping, Volumes, export_csv};
 use nexmoor_processors::build_registry;
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
@@ -14,12 +15,12 @@ use crate::offers::{find_offer_time_s, list_offered_devices};
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_short_scenario};
 
-const VALVE: NodeId = NodeId(8);
-const NOW: DeliveryTime = DeliveryTime::Age(Duration::ZERO);
+pub const VALVE: NodeId = NodeId(8);
+pub const NOW: DeliveryTime = DeliveryTime::Age(Duration::ZERO);
 
 /// Claims the cycle of `time_s` at `node`, reports `volume` if there is one, and returns the granted volume.
 #[track_caller]
-fn deliver_water(simulation: &mut Simulation, node: NodeId, time_s: f64, volume: Option<f64>) -> f64 {
+pub fn deliver_water(simulation: &mut Simulation, node: NodeId, time_s: f64, volume: Option<f64>) -> f64 {
     simulation.run_until(time_s);
     let claim_id = format!("at {time_s}");
     let grant = simulation.claim_cycle(node, &claim_id).unwrap().unwrap();
@@ -31,7 +32,7 @@ fn deliver_water(simulation: &mut Simulation, node: NodeId, time_s: f64, volume:
 
 /// Runs a new recorder on `file` from `start_s` to `end_s`, and asserts that the ledger is valid.
 #[track_caller]
-fn record_interval(simulation: &mut Simulation, file: &TemporaryLedger, start_s: f64, end_s: f64) {
+pub fn record_interval(simulation: &mut Simulation, file: &TemporaryLedger, start_s: f64, end_s: f64) {
     simulation.run_until(start_s);
     SimulatedAgent::new(simulation, NodeId(0)).record_until(&mut file.create_recorder(), end_s);
     let verification = file.verify_against(simulation).unwrap();
@@ -49,7 +50,7 @@ pub fn sum_volumes(file: &TemporaryLedger) -> Volumes {
 }
 
 /// Returns the row of `node` in the ledger's cycle with `cycle_index`.
-fn read_device(file: &TemporaryLedger, cycle_index: usize, node: NodeId) -> DeviceRow {
+pub fn read_device(file: &TemporaryLedger, cycle_index: usize, node: NodeId) -> DeviceRow {
     let mut ledger = file.open_ledger();
     let row = ledger.list_cycles(0.0..f64::MAX).unwrap().remove(cycle_index);
     let manifest = ledger.read_cycle_manifest(&row).unwrap();
@@ -130,7 +131,19 @@ fn an_altered_report_fails_verification() {
         // The bytes of 1.25 become those of 0.625.
         (
             "UPDATE delivery_reports SET content = unhex(replace(hex(content), 'F43F', 'E43F'))",
+            "content of the report",
+        ),
+        (
+            "UPDATE delivery_signatures SET content = unhex(substr(hex(content), 1, 18) || '000000000000' || substr(hex(content), 31))",
             "has signed it",
+        ),
+        ("UPDATE delivery_signatures SET schedule = 2", "does not hold manifest"),
+        ("DELETE FROM delivery_signatures", "delivery_signatures lacks it"),
+        ("UPDATE delivery_sequences SET previous_sequence = 0", "delivery_sequences lacks it"),
+        (
+            "DELETE FROM delivery_reports WHERE number = 1; DELETE FROM delivery_ranges WHERE report = 1;
+            DELETE FROM delivery_sequences WHERE report = 1",
+            "has been deleted",
         ),
         ("DELETE FROM delivery_ranges WHERE report = 1", "lacks its cycle"),
         ("INSERT INTO delivery_ranges VALUES (1, 5, 5, 1)", "rows; expected"),
@@ -142,9 +155,50 @@ fn an_altered_report_fails_verification() {
     }
 }
 
+/// Adds the unsigned report of an earlier release in which the valve, after `previous_total`, delivers `volume` in `cycle`.
+fn insert_format1_report(
+    simulation: &Simulation,
+    file: &TemporaryLedger,
+    cycle: u64,
+    [previous_total, volume]: [f64; 2],
+) {
+    let (first_cycle, device) = (simulation.get_first_cycle(), get_key_prefix(simulation.get_mesh(), VALVE));
+    let entry = format1::Entry { cycle: first_cycle + cycle, event: Event::Delivered { id: [1; 8], volume } };
+    let (boot, first_index) = ([2; 6], cycle as u32);
+    let report =
+        format1::Report { device, boot, first_cycle, first_index, previous_total, entries: vec![entry] };
+    let content = encode_value(&format1::SignedReport { report, signature: Signature::from_bytes(&[0; 64]) });
+    let (connection, farm) =
+        (rusqlite::Connection::open(&file.path).unwrap(), read_device(file, 0, VALVE).farm);
+    let values = (
+        cycle.to_le_bytes(),
+        farm,
+        [&device[..], &boot].concat(),
+        previous_total,
+        previous_total + volume,
+        content,
+    );
+    connection
+        .execute("INSERT INTO delivery_reports VALUES (NULL, ?, '8', ?, ?, ?, ?, 1, ?)", values)
+        .unwrap();
+    connection
+        .execute("INSERT INTO delivery_ranges VALUES (1, ?1, ?1, last_insert_rowid())", [entry.cycle])
+        .unwrap();
+}
+
+/// Records three cycles. Reports of an earlier release state 1.25 in the first, and nothing more in the second.
+fn record_format1_valve() -> TemporaryLedger {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 3, 60.0), 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 179.0);
+    insert_format1_report(&simulation, &file, 0, [0.0, 1.25]);
+    insert_format1_report(&simulation, &file, 1, [1.25, 0.0]);
+    file
+}
+
 #[test]
 fn a_deleted_report_lowers_no_bill_below_its_bounds() {
-    let (_, file, _) = record_valve();
+    let file = record_format1_valve();
     let delete_reports = |condition: &str| {
         sum_volumes(&file.copy_and_alter(&format!(
             "DELETE FROM delivery_reports WHERE {condition};
@@ -158,7 +212,7 @@ fn a_deleted_report_lowers_no_bill_below_its_bounds() {
 
 #[test]
 fn a_late_report_changes_its_own_cycle_and_the_one_that_had_recovered_its_volume() {
-    let (_, file, _) = record_valve();
+    let file = record_format1_valve();
     let earlier = file.copy_and_alter(
         "DELETE FROM delivery_reports WHERE previous_total < total;
         DELETE FROM delivery_ranges WHERE report NOT IN (SELECT number FROM delivery_reports)",
@@ -212,32 +266,25 @@ fn a_long_absence_of_the_recorder_loses_no_volume_and_a_new_ledger_bills_none_of
     record_interval(&mut simulation, &file, 8800.0, 8890.0);
     record_interval(&mut simulation, &new_file, 8890.0, 8990.0);
     let volumes = sum_volumes(&file);
-    assert!(volumes.delivered == 30.0 && volumes.recovered > 0.0, "{volumes:?}");
+    assert!(volumes.delivered == 30.0 && volumes.recovered == 0.0, "{volumes:?}");
+    let delivered = read_numbers(&file, &create_options(Grouping::Cycle, None), "delivered");
+    assert_eq!(Vec::from_iter(delivered.into_iter().filter(|volume| *volume > 0.0)), [1.0; 30]);
     assert_eq!(file.verify_against(&simulation).unwrap().gaps.len(), 1);
     let cycle_count = new_file.open_ledger().list_cycles(0.0..f64::MAX).unwrap().len();
     assert!((15..25).contains(&cycle_count) && sum_volumes(&new_file).delivered == cycle_count as f64);
 }
 
-/// The valve delivers 1 in each of 30 cycles. Its first report goes to a substitute, which keeps it as the boot's last.
+/// The valve has delivered 1 in each cycle. A substitute replica of an earlier release has kept its first report.
 #[test]
 fn an_old_report_of_a_substitute_replica_moves_no_earlier_volume_into_a_new_ledger() {
-    let mut old_report_count = 0;
-    for failed_node in 1..8 {
-        let scenario =
-            build_short_scenario(9, 30, 300.0).add_fault(FaultKind::Crash, [failed_node], 19.0, 200.0);
-        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-        for index in 0..30 {
-            deliver_water(&mut simulation, VALVE, 300.0 * f64::from(index) + 20.0, Some(1.0));
-        }
-        record_interval(&mut simulation, &file, 8890.0, 8990.0);
-        old_report_count += file.open_ledger().count_report_ranges(simulation.get_first_cycle()).unwrap();
-        let volumes = sum_volumes(&file);
-        assert!(
-            (15.0..20.0).contains(&volumes.delivered) && volumes.recovered == 0.0,
-            "failed_node = {failed_node}: {volumes:?}"
-        );
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 30, 300.0), 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 8890.0, 8990.0);
+    for cycle in [0, 28, 29] {
+        insert_format1_report(&simulation, &file, cycle, [cycle as f64, 1.0]);
     }
-    assert!(old_report_count > 0);
+    let volumes = sum_volumes(&file);
+    assert_eq!([volumes.delivered, volumes.recovered], [2.0, 0.0]);
 }
 
 #[test]
@@ -351,6 +398,7 @@ fn a_ledger_of_format_version_2_takes_reports_and_keeps_the_users_tables() {
     record_interval(&mut simulation, &file, 0.0, 59.0);
     let file = file.copy_and_alter(
         "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; DROP TABLE log_identity; PRAGMA user_version = 2;
+        DROP TABLE delivery_signatures; DROP TABLE delivery_sequences; DROP TABLE delivery_gaps; DROP TABLE delivery_progress;
         CREATE TABLE reports AS SELECT cycle FROM cycles; CREATE TABLE log (message TEXT)",
     );
     assert_eq!(sum_volumes(&file).delivered, 0.0);
@@ -360,5 +408,5 @@ fn a_ledger_of_format_version_2_takes_reports_and_keeps_the_users_tables() {
     assert_eq!(sum_volumes(&file).delivered, 1.25);
     let connection = rusqlite::Connection::open(&file.path).unwrap();
     let read_number = |query| connection.query_row(query, [], |row| row.get::<_, u32>(0)).unwrap();
-    assert_eq!(["PRAGMA user_version", "SELECT count(*) FROM reports"].map(read_number), [3, 1]);
+    assert_eq!(["PRAGMA user_version", "SELECT count(*) FROM reports"].map(read_number), [4, 1]);
 }

@@ -14,6 +14,7 @@ mod offers;
 mod reading;
 mod receipts;
 mod recording;
+mod reports;
 mod restarts;
 mod sharing;
 mod simulated_agent;

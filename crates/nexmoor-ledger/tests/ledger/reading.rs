@@ -97,7 +97,7 @@ fn refuses_a_foreign_database_and_a_later_format() {
     assert!(Ledger::open_for_reading(&file.path).is_err() && !file.path.exists());
     drop(file.create_recorder());
     for (statement, expected) in
-        [("PRAGMA application_id = 0", "not written by"), ("PRAGMA user_version = 4", "format version is 4")]
+        [("PRAGMA application_id = 0", "not written by"), ("PRAGMA user_version = 5", "format version is 5")]
     {
         let error = Ledger::open_for_writing(&file.copy_and_alter(statement).path).err().unwrap();
         assert!(error.to_string().contains(expected), "{error}");

@@ -62,12 +62,17 @@ impl Simulation {
                 let holders =
                     Vec::from_iter(agent.list_report_holders().iter().map(|node| node.0.to_string()));
                 // With this interval, exactly the holders that were last asked before the start are due.
-                let Ok(reports) =
-                    fetch.poll_reports(time_s, time_s - start_s + 1e-6, &holders, |holder, key| {
+                let Ok(reports) = fetch.poll_reports(
+                    time_s,
+                    time_s - start_s + 1e-6,
+                    &holders,
+                    |_| false,
+                    |holder, key| {
                         let status =
                             holder.parse().map(|node| agent.poll_archive_part(now, NodeId(node), key));
                         Ok::<_, Infallible>(status.unwrap_or(PartStatus::Unavailable))
-                    });
+                    },
+                );
                 reports
             });
             reports.extend(polled.into_iter().flatten());

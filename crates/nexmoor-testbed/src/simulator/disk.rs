@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nexmoor_core::archive::{ArchiveWrite, MAX_ARCHIVE_BYTES, StoredArchive};
+use nexmoor_core::archive::{ArchiveWrite, StoredArchive};
 use rand::Rng;
 
 use crate::fault::{FaultKind, damage_state};
@@ -53,18 +53,21 @@ impl Disk {
         }
     }
 
-    /// Makes `write` durable at once. The log keeps its latest [`MAX_ARCHIVE_BYTES`] at least.
+    /// Makes `write` durable at once. Each log keeps the bytes that are needed at least.
     pub fn write_archive(&mut self, write: ArchiveWrite) {
-        let StoredArchive { log, manifests } = &mut self.archive;
+        let StoredArchive { logs, manifests } = &mut self.archive;
         match write {
-            ArchiveWrite::Log(bytes) => log.extend(bytes),
+            ArchiveWrite::Log(kind, bytes) => {
+                let (log, needed_bytes) = (&mut logs[kind as usize], kind.get_needed_bytes());
+                log.extend(bytes);
+                if log.len() > 2 * needed_bytes {
+                    log.drain(..log.len() - needed_bytes);
+                }
+            }
             ArchiveWrite::Manifest(manifest) => {
                 manifests.retain(|stored| stored.get_header().version != manifest.get_header().version);
                 manifests.push(manifest);
             }
-        }
-        if log.len() > 2 * MAX_ARCHIVE_BYTES {
-            log.drain(..log.len() - MAX_ARCHIVE_BYTES);
         }
     }
 

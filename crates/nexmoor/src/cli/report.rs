@@ -8,15 +8,15 @@ use super::{Context, Outcome};
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
-    /// The id that was given to `claim`, or a new one for a delivery without a claim
+    /// The id that was given to `claim`, or with --age-s a new one for water without a claim
     claim_id: String,
     /// The final volume, which may be 0
     #[arg(allow_negative_numbers = true)]
     delivered: f64,
-    /// The cycle of the grant, in case the agent has lost the claim with its disk
+    /// The cycle of the grant. The agent's own record of the claim takes precedence
     #[arg(long)]
     cycle: Option<u64>,
-    /// The time since a delivery without a claim [default: 0]
+    /// Declare water without a claim, as in an outage, that has flowed this long ago
     #[arg(long, value_name = "SECONDS", conflicts_with = "cycle")]
     age_s: Option<f64>,
     #[command(flatten)]

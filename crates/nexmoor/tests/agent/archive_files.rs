@@ -81,6 +81,8 @@ async fn an_archive_that_fails_or_blocks_delays_no_round() {
         agent.submit_moisture(0.25).await;
         wait_for_new_certificates(&agent).await;
         assert_settled(&agent.wait_for_fresh_answer().await, 0.25, 1);
+        let problems = agent.client.get_status().await.unwrap().problems;
+        assert_eq!(problems.iter().any(|problem| problem.code == "archive_unwritable"), !is_blocking);
         assert!(agent.terminate_process().success());
     }
 }

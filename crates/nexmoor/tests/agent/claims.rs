@@ -5,9 +5,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use nexmoor::agent::types::{ClaimRequest, DeliveryRequest};
 use nexmoor::agent::{Client, ClientError};
+use nexmoor_core::Mesh;
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::crypto::SoftwareVerifier;
-use nexmoor_core::delivery::{ReportFetch, SignedReport, summarize_reports};
+use nexmoor_core::delivery::{DeliveryReport, ReportFetch, summarize_reports};
 use serde_json::json;
 
 use crate::harness::{TIMEOUT, TestAgent, TestMesh};
@@ -67,19 +68,27 @@ async fn get_refusal_code(client: &Client, claim_id: &str) -> String {
 }
 
 /// Returns the reports that a recorder finds through `client` at the devices other than 3, once one has a volume.
-async fn wait_for_reports(client: &Client) -> Vec<SignedReport> {
+async fn wait_for_reports(client: &Client, mesh: &Mesh) -> Vec<DeliveryReport> {
     let (start, mut fetch, mut statuses) = (Instant::now(), ReportFetch::default(), Vec::new());
     let (holders, mut reports) = (client.get_archive().await.unwrap().report_holders, Vec::new());
     let holders = Vec::from_iter(holders.into_iter().filter(|holder| holder.0 != "3"));
     loop {
         let mut requests = Vec::new();
-        let Ok(fetched) = fetch.poll_reports(start.elapsed().as_secs_f64(), 0.2, &holders, |holder, key| {
-            let index = statuses.iter().position(|(request, _)| *request == (holder.to_owned(), key));
-            requests.extend(index.is_none().then(|| (holder.to_owned(), key)));
-            Ok::<_, Infallible>(index.map_or(PartStatus::Pending, |index| statuses.remove(index).1))
-        });
-        reports.extend(fetched);
-        if reports.iter().any(|signed: &SignedReport| signed.get_report().get_total() > 0.0) {
+        let Ok(fetched) = fetch.poll_reports(
+            start.elapsed().as_secs_f64(),
+            0.2,
+            &holders,
+            |_| false,
+            |holder, key| {
+                let index = statuses.iter().position(|(request, _)| *request == (holder.to_owned(), key));
+                requests.extend(index.is_none().then(|| (holder.to_owned(), key)));
+                Ok::<_, Infallible>(index.map_or(PartStatus::Pending, |index| statuses.remove(index).1))
+            },
+        );
+        let verified =
+            fetched.iter().flat_map(|signed| signed.verify_reports(mesh, &SoftwareVerifier).unwrap());
+        reports.extend(verified.map(|(_, report)| report));
+        if reports.iter().any(|report: &DeliveryReport| report.sum_volumes() > 0.0) {
             return reports;
         }
         assert!(start.elapsed() < TIMEOUT, "no holder has a report");
@@ -116,12 +125,10 @@ async fn concurrent_clients_get_one_grant_and_its_report_outlasts_its_device() {
     }
     assert_eq!(get_refusal_code(&client, &grant.claim_id).await, "already_reported");
 
-    wait_for_reports(&agents[0].client).await;
+    wait_for_reports(&agents[0].client, &mesh.plan.mesh).await;
     agents.pop();
-    let reports = wait_for_reports(&agents[1].client).await;
-    let verified =
-        reports.iter().map(|signed| signed.verify_report(&mesh.plan.mesh, &SoftwareVerifier).unwrap().1);
-    let delivery = summarize_reports(verified)[&grant.cycle];
+    let delivery =
+        summarize_reports(&wait_for_reports(&agents[1].client, &mesh.plan.mesh).await)[&grant.cycle];
     assert_eq!((delivery.granted, delivery.delivered, delivery.unreported), (Some(0.5), 0.25, 0.0));
 
     std::fs::remove_dir_all(mesh.get_path("3/data")).unwrap();
@@ -167,7 +174,8 @@ fn invalid_claims_and_reports_are_refused() {
         ("claims?timeout_s=-1", json!({ "claim_id": "id" }), 400, "invalid_query"),
         ("deliveries", json!({ "claim_id": "x".repeat(129), "delivered": 1 }), 422, "invalid_claim_id"),
         ("deliveries", json!({ "claim_id": "id", "delivered": 1e300 }), 422, "invalid_report"),
-        ("deliveries", json!({ "claim_id": "id", "delivered": 1, "cycle": u64::MAX }), 422, "invalid_report"),
+        ("deliveries", json!({ "claim_id": "id", "delivered": 1, "cycle": u64::MAX }), 422, "unknown_claim"),
+        ("deliveries", json!({ "claim_id": "id", "delivered": 1 }), 422, "unknown_claim"),
         ("deliveries", json!({ "claim_id": "id", "delivered": 1, "age_s": -1 }), 422, "invalid_report"),
         (
             "deliveries",
@@ -178,7 +186,10 @@ fn invalid_claims_and_reports_are_refused() {
     ] {
         agent.post_json(&format!("/v1/{path}"), &body.to_string()).assert_error(status, code);
     }
-    assert_eq!(agent.post_json("/v1/deliveries", r#"{"claim_id": "id", "delivered": 1}"#).status, 200);
+    assert_eq!(
+        agent.post_json("/v1/deliveries", r#"{"claim_id": "id", "delivered": 1, "age_s": 0}"#).status,
+        200
+    );
 
     let mesh = TestMesh::new(1);
     mesh.start_agent(0)

@@ -48,6 +48,16 @@ fn an_intact_disk_gets_its_cycle_after_restarts_between_the_round_and_the_claim(
 }
 
 #[test]
+fn a_boot_that_has_run_since_before_its_cycle_gets_it_although_an_outage_has_delayed_its_confirmation() {
+    let mut simulation = start_settled_mesh(&create_scenario(7));
+    deliver_water(&mut simulation, DEVICE, 4.0);
+    isolate_nodes(&mut simulation, &[DEVICE], 120.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[DEVICE], 1.0);
+    simulation.run_until(175.0);
+    assert_eq!(deliver_water(&mut simulation, DEVICE, 4.0).cycle, simulation.get_first_cycle() + 2);
+}
+
+#[test]
 fn an_empty_damaged_or_restored_disk_never_grants_a_cycle_again() {
     for disk in [FaultKind::WipeDisk, FaultKind::DamagedDisk, FaultKind::StaleDisk { snapshot_at_s: 55.0 }] {
         let mut simulation =
@@ -129,10 +139,10 @@ fn a_newer_input_without_a_known_limit_is_refused_and_leaves_the_cycle_unclaimed
 #[test]
 fn a_round_in_place_of_a_cycle_or_a_unix_time_in_place_of_an_age_is_refused() {
     let mut simulation = start_settled_mesh(&create_scenario(7));
-    for time in [DeliveryTime::Cycle(1), DeliveryTime::Age(simulation.get_unix_time())] {
-        let result = simulation.report_delivery(DEVICE, "id", 1.0, time);
-        assert!(matches!(result, Some(Err(ReportError::ExpiredCycle { .. }))), "{time:?}: {result:?}");
-    }
+    let result = simulation.report_delivery(DEVICE, "id", 1.0, DeliveryTime::Cycle(1));
+    assert_eq!(result, Some(Err(ReportError::UnknownClaim)));
+    let result = simulation.report_delivery(DEVICE, "id", 1.0, DeliveryTime::Age(simulation.get_unix_time()));
+    assert!(matches!(result, Some(Err(ReportError::ExpiredCycle { .. }))), "{result:?}");
     let cycle = simulation.claim_cycle(DEVICE, "id").unwrap().unwrap().cycle;
     let delivery = simulation.report_delivery(DEVICE, "id", 1.0, DeliveryTime::Cycle(1));
     assert_eq!(delivery.unwrap().unwrap().cycle, cycle);

@@ -73,13 +73,14 @@ fn fetch_cycles(
 ) -> BTreeMap<u64, CycleDelivery> {
     let signed = simulation.fetch_reports(recorder, &mut ReportFetch::default(), 120.0);
     let mesh: &Mesh = simulation.get_mesh();
-    let verified = signed.iter().map(|signed| signed.verify_report(mesh, &SoftwareVerifier).unwrap());
-    let cycles = summarize_reports(verified.filter(|(node, _)| *node == device).map(|(_, report)| report));
+    let verified = signed.iter().flat_map(|signed| signed.verify_reports(mesh, &SoftwareVerifier).unwrap());
+    let reports = Vec::from_iter(verified.filter(|(node, _)| *node == device).map(|(_, report)| report));
+    let cycles = summarize_reports(&reports);
     cycles.into_iter().map(|(cycle, delivery)| (cycle - simulation.get_first_cycle(), delivery)).collect()
 }
 
 /// Returns the cycles with a billed volume, and that volume.
 fn list_volumes(cycles: &BTreeMap<u64, CycleDelivery>) -> Vec<(u64, f64)> {
-    let volumes = cycles.iter().map(|(cycle, delivery)| (*cycle, delivery.delivered + delivery.recovered));
+    let volumes = cycles.iter().map(|(cycle, delivery)| (*cycle, delivery.delivered));
     volumes.filter(|(_, volume)| *volume > 0.0).collect()
 }

@@ -57,12 +57,12 @@ fn no_cycle_is_granted_twice_and_every_report_of_an_intact_disk_is_billed_once()
         let signed = simulation.fetch_reports(NodeId(0), &mut ReportFetch::default(), 300.0);
         let mesh = simulation.get_mesh();
         let reports = Vec::from_iter(
-            signed.iter().map(|signed| signed.verify_report(mesh, &SoftwareVerifier).unwrap()),
+            signed.iter().flat_map(|signed| signed.verify_reports(mesh, &SoftwareVerifier).unwrap()),
         );
         for device in mesh.get_nodes() {
-            let own_reports = reports.iter().filter(|(node, _)| *node == device).map(|(_, report)| *report);
+            let own_reports = reports.iter().filter(|(node, _)| *node == device).map(|(_, report)| report);
             let billed = summarize_reports(own_reports).into_iter().filter_map(|(cycle, delivery)| {
-                let volume = delivery.delivered + delivery.recovered;
+                let volume = delivery.delivered;
                 assert!(
                     !(delivery.is_unclaimed && grants.contains(&(device, cycle))),
                     "seed {seed}: {device:?}"

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::delivery::{DeliveryTime, ReportFetch};
+use nexmoor_core::crypto::SoftwareVerifier;
+use nexmoor_core::delivery::{DeliveryTime, ReportError, ReportFetch};
 use nexmoor_core::wire::Item;
 use nexmoor_plan::Deployment;
 use nexmoor_testbed::fault::FaultKind;
@@ -126,27 +127,14 @@ fn a_restored_disk_neither_loses_nor_repeats_a_volume() {
     let cycle = simulation.claim_cycle(device, "retried").unwrap().unwrap().cycle;
     simulation.report_delivery(device, "retried", 2.0, NOW).unwrap().unwrap();
     simulation.run_until(140.0);
-    simulation.report_delivery(device, "retried", 2.0, DeliveryTime::Cycle(cycle)).unwrap().unwrap();
+    let reply = simulation.report_delivery(device, "retried", 2.0, DeliveryTime::Cycle(cycle));
+    assert_eq!(reply, Some(Err(ReportError::UnknownClaim)));
     deliver_water(&mut simulation, device, 4.0);
     simulation.run_for(15.0);
     assert_eq!(
         list_volumes(&fetch_cycles(&mut simulation, NodeId(0), device)),
         [(0, 1.0), (1, 2.0), (2, 4.0)]
     );
-}
-
-#[test]
-fn a_later_total_recovers_the_volume_of_a_report_whose_replicas_were_wiped() {
-    let (mut simulation, device, recorder) = start_mesh();
-    deliver_water(&mut simulation, device, 2.5);
-    simulation.run_for(10.0);
-    let holders = list_current_holders(&simulation);
-    inject_fault(&mut simulation, FaultKind::WipeDisk, &holders, 1.0);
-    simulation.run_until(90.0);
-    deliver_water(&mut simulation, device, 1.0);
-    simulation.run_for(10.0);
-    let cycles = fetch_cycles(&mut simulation, recorder, device);
-    assert_eq!((cycles.len(), cycles[&1].delivered, cycles[&1].recovered), (1, 1.0, 2.5));
 }
 
 fn remove_devices(deployment: &mut Deployment, devices: &[NodeId]) {
@@ -190,9 +178,10 @@ fn a_substitute_hands_its_reports_over_when_it_leaves_its_site() {
     assert!(has_substitute(&simulation));
     assert!(simulation.wait_until(300.0, |mesh| !has_substitute(mesh)));
     let reports = simulation.fetch_reports(recorder, &mut ReportFetch::default(), 120.0);
-    let volumes =
-        reports.iter().map(|signed| signed.get_report().get_total() - signed.get_report().previous_total);
-    assert_eq!(volumes.sum::<f64>(), 29.0);
+    let verified = reports
+        .iter()
+        .flat_map(|signed| signed.verify_reports(simulation.get_mesh(), &SoftwareVerifier).unwrap());
+    assert_eq!(verified.map(|(_, report)| report.sum_volumes()).sum::<f64>(), 29.0);
 }
 
 #[test]
@@ -228,6 +217,15 @@ fn lost_acknowledgments_store_no_report_twice() {
     simulation.run_until(200.0);
     let mut fetch = ReportFetch::default();
     assert!(list_current_holders(&simulation).len() > 2);
-    assert_eq!(simulation.fetch_reports(recorder, &mut fetch, 120.0).len(), 1);
+    // The delivery, and each of the two unclaimed cycles that have ended since.
+    let signed = simulation.fetch_reports(recorder, &mut fetch, 120.0);
+    let verified = signed
+        .iter()
+        .flat_map(|signed| signed.verify_reports(simulation.get_mesh(), &SoftwareVerifier).unwrap());
+    let mut cycles = Vec::from_iter(
+        verified.map(|(_, report)| report.list_cycles().max().unwrap() - simulation.get_first_cycle()),
+    );
+    cycles.sort();
+    assert_eq!(cycles, [0, 1, 2]);
     assert_eq!(simulation.fetch_reports(recorder, &mut fetch, 120.0), []);
 }

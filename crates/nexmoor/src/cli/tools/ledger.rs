@@ -12,8 +12,8 @@ use anyhow::Context as _;
 use nexmoor_agent::ClientError;
 use nexmoor_ledger::{
     AgentSource, BillingPeriod, ExportOptions, ExportReport, GapState, Grouping, Ledger, LedgerError,
-    POLL_INTERVAL, Recorder, RecorderEvent, UnconfirmedCycle, Verification, export_csv, export_links,
-    format_time, list_pending_cycles, parse_time, serve_metrics,
+    MissingReports, POLL_INTERVAL, Recorder, RecorderEvent, UnconfirmedCycle, Verification, export_csv,
+    export_links, format_time, list_pending_cycles, parse_time, serve_metrics,
 };
 
 use super::connection::ConnectionArguments;
@@ -160,6 +160,31 @@ fn report_pending_cycles(ledger: &Path, interval_s: &Range<f64>) -> bool {
     cycle_count > 0
 }
 
+/// Returns a line for each kind of report that `subject` lacks.
+fn format_missing_reports(
+    subject: &str,
+    MissingReports { devices, backlog_cycle }: &MissingReports,
+) -> String {
+    let mut text = String::new();
+    if let Some(cycle) = backlog_cycle {
+        let _ = writeln!(
+            text,
+            "the {subject} is incomplete: the replicas hold delivery reports from cycle {cycle} on that the ledger lacks; \
+             keep `nexmoor record` running until it has caught up"
+        );
+    }
+    if !devices.is_empty() {
+        let names = Vec::from_iter(devices.iter().take(MAX_LISTED_COUNT));
+        let _ = writeln!(
+            text,
+            "the {subject} is incomplete: the ledger lacks delivery reports of {} devices, such as {names:?}. `nexmoor record` \
+             fetches them from each device that it reaches within 35 days; for any other, read the valve's own meter",
+            devices.len()
+        );
+    }
+    text
+}
+
 #[derive(clap::Args)]
 pub(super) struct ExportArguments {
     /// The file that `nexmoor record` wrote
@@ -217,7 +242,7 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         }
         return Ok(Outcome::Success);
     }
-    let ExportReport { volumes, gaps, unconfirmed_cycles } =
+    let ExportReport { volumes, gaps, unconfirmed_cycles, missing_reports, earlier_volume } =
         match export_csv(&mut ledger, &context.registry, &options, io::stdout().lock()) {
             // Only an unwrapped I/O error is recognized as a closed pipe.
             Err(LedgerError::System(error)) => return Err(error.into()),
@@ -229,6 +254,12 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         eprintln!(
             "note: the valves have reported {:.3}, and may have delivered up to {:.3} more; see the column unconfirmed",
             volumes.delivered, volumes.unconfirmed
+        );
+    }
+    if earlier_volume > 0.0 {
+        eprintln!(
+            "note: the export omits {earlier_volume:.3} that were delivered before the ledger's first cycle. The previous \
+             ledger lacks those whose reports came late; run `nexmoor record` on that file for a few cycles to add them"
         );
     }
     if volumes.recovered > 0.0 {
@@ -251,12 +282,18 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
             );
         }
     }
+    eprint!("{}", format_missing_reports("export", &missing_reports));
     let Some(first) = unrecorded.first() else {
-        return Ok(if has_pending_cycles || unconfirmed_cycles.iter().any(|cycle| cycle.is_incomplete) {
-            Outcome::Unmet
-        } else {
-            Outcome::Success
-        });
+        return Ok(
+            if has_pending_cycles
+                || !missing_reports.is_empty()
+                || unconfirmed_cycles.iter().any(|cycle| cycle.is_incomplete)
+            {
+                Outcome::Unmet
+            } else {
+                Outcome::Success
+            },
+        );
     };
     eprintln!(
         "the export is incomplete: the ledger lacks {} of its cycles, the first at {}; see the column {}",
@@ -291,6 +328,7 @@ fn format_verification(verification: &Verification) -> String {
         failures,
         valid_report_count,
         report_failures,
+        missing_reports,
         gaps,
         gaps_without_round,
         gaps_without_result,
@@ -302,7 +340,7 @@ fn format_verification(verification: &Verification) -> String {
         interval_unix_s,
         damage,
     } = verification;
-    let mut text = String::new();
+    let mut text = format_missing_reports("ledger", missing_reports);
     if let Some(damage) = damage {
         let _ = writeln!(text, "the file is damaged, or was copied during a write: {damage}");
     }
@@ -391,6 +429,7 @@ pub(super) fn verify_ledger(arguments: VerifyArguments, context: &Context) -> an
         && verification.incomplete_cycles.is_empty()
         && verification.failures.is_empty()
         && verification.report_failures.is_empty()
+        && verification.missing_reports.is_empty()
         && verification.gaps.is_empty()
         && verification.damage.is_none();
     anyhow::ensure!(!is_valid || verification.valid_cycle_count > 0, "the ledger holds no cycle");

@@ -1,0 +1,109 @@
+//! This device's own entries of the last [`HISTORY_TIME`], from which a recorder fetches what the replicas lack.
+//!
+//! The stored state is rewritten often, so older entries move from there into packed pages, which are only appended.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::accounts::{NumberedEntry, build_reports, number_entries};
+use super::report::PackedReport;
+use super::transfer::collect_chunk;
+use super::{Accounts, SignedReport, get_key_prefix};
+use crate::crypto::encode_value;
+use crate::environment::Environment;
+use crate::time::Duration;
+
+/// How long a device keeps a claim and a delivery of each cycle.
+pub const HISTORY_TIME: Duration = Duration::from_secs(35 * 86_400);
+/// The most bytes of the pages. They last [`HISTORY_TIME`] at a period of 100 s or more, and otherwise 30,000 cycles.
+pub const MAX_HISTORY_BYTES: usize = 1 << 20;
+/// What the pages may take for each cycle. A claim and a delivery with arbitrary volumes take 24 bytes.
+const BYTES_PER_CYCLE: usize = 34;
+/// The entries in a page. Each write wears a whole page of flash.
+const PAGE_ENTRY_COUNT: usize = 32;
+
+/// An entry of the history's log.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HistoryPage {
+    last_sequence: u64,
+    reports: Vec<PackedReport>,
+}
+
+impl HistoryPage {
+    fn count_bytes(&self) -> usize {
+        encode_value(self).len()
+    }
+
+    fn list_entries(&self) -> impl Iterator<Item = NumberedEntry> {
+        let reports = self.reports.iter().filter_map(PackedReport::unpack_report);
+        reports.flat_map(|report| number_entries((report.boot, report.sequences.previous), report.entries))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// By their last sequence number. They overlap if a restart has come between the writes of a page and of the state.
+    pages: BTreeMap<u64, HistoryPage>,
+    byte_count: usize,
+    /// The sequence numbers up to which this boot has built pages, and has started to write them.
+    paged_sequence: u64,
+    written_sequence: u64,
+}
+
+impl History {
+    /// Adds a new page, or one of an earlier boot, and drops the oldest ones beyond the limit.
+    pub fn insert_page(&mut self, environment: &Environment, page: HistoryPage) {
+        let cycle_count = HISTORY_TIME.div_duration_f64(environment.mesh.get_policy().period) as usize;
+        self.byte_count += page.count_bytes();
+        self.byte_count -=
+            self.pages.insert(page.last_sequence, page).map_or(0, |replaced| replaced.count_bytes());
+        while self.byte_count > cycle_count.saturating_mul(BYTES_PER_CYCLE).clamp(1 << 16, MAX_HISTORY_BYTES)
+            && let Some((_, oldest)) = self.pages.pop_first()
+        {
+            self.byte_count -= oldest.count_bytes();
+        }
+    }
+
+    /// Builds the pages that `accounts` have enough entries for.
+    pub fn build_pages(&mut self, environment: &Environment, accounts: &Accounts) {
+        self.paged_sequence = self.paged_sequence.max(accounts.get_archived_sequence());
+        self.written_sequence = self.written_sequence.max(accounts.get_archived_sequence());
+        while let Some(last) = accounts.list_final_entries(self.paged_sequence).nth(PAGE_ENTRY_COUNT - 1) {
+            let entries = accounts.list_final_entries(self.paged_sequence).take(PAGE_ENTRY_COUNT);
+            let reports = build_reports([0; 8], entries).iter().map(PackedReport::new).collect();
+            self.paged_sequence = last.sequence;
+            self.insert_page(environment, HistoryPage { last_sequence: last.sequence, reports });
+        }
+    }
+
+    /// Returns the pages to append to the log, whose earlier writes must be durable, and notes those in `accounts`.
+    pub fn take_unsaved_pages(&mut self, accounts: &mut Accounts) -> Vec<HistoryPage> {
+        if self.written_sequence > accounts.get_archived_sequence() {
+            accounts.mark_archived(self.written_sequence);
+        }
+        let first_sequence = core::mem::replace(&mut self.written_sequence, self.paged_sequence) + 1;
+        let pages = self.pages.range(first_sequence..).take_while(|(last, _)| **last <= self.paged_sequence);
+        pages.map(|(_, page)| page.clone()).collect()
+    }
+
+    /// Returns about a chunk of signed reports, with the first entries after `sequence` that this device has.
+    pub fn sign_reports(
+        &self,
+        environment: &Environment,
+        accounts: &Accounts,
+        mut sequence: u64,
+    ) -> Vec<SignedReport> {
+        let paged = self.pages.range(sequence.saturating_add(1)..).flat_map(|(_, page)| page.list_entries());
+        let entries = paged.chain(accounts.list_final_entries(sequence)).filter(|numbered| {
+            let is_new = numbered.sequence > sequence;
+            sequence = sequence.max(numbered.sequence);
+            is_new
+        });
+        let reports = build_reports(get_key_prefix(&environment.mesh, environment.node), entries).into_iter();
+        collect_chunk(
+            reports.map(|report| SignedReport::sign_report(environment, &report.remove_reported_grants())),
+        )
+    }
+}

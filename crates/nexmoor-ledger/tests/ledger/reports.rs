@@ -1,0 +1,315 @@
+//! Every confirmed delivery reaches the ledger, in a batch or from its own device, and an export knows what it lacks.
+
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
+use nexmoor_ledger::{Grouping, MissingReports, Recorder, export_csv};
+use nexmoor_processors::build_registry;
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
+use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::billing::{NOW, VALVE, deliver_water, read_device, record_interval, sum_volumes};
+use crate::fleet::create_options;
+use crate::simulated_agent::SimulatedAgent;
+use crate::{TemporaryLedger, build_options, build_short_scenario};
+
+const FLEET_SIZE: usize = 100;
+
+/// Returns two shards on a radio that is too slow for a signed report of each device in each cycle of 60 s.
+fn build_fleet_scenario(cycle_count: usize) -> Scenario {
+    let options = build_options(FLEET_SIZE, cycle_count);
+    let (medium, radio_profile) = (Medium::Hopping, "wisun_fsk_150".into());
+    generate_scenario(&GenerateOptions {
+        cycle_duration_s: 60.0,
+        input_window_s: 2.0,
+        medium,
+        radio_profile,
+        ..options
+    })
+    .unwrap()
+}
+
+fn record_until(simulation: &mut Simulation, recorder: &mut Recorder, end_s: f64) {
+    SimulatedAgent::new(simulation, NodeId(0)).record_until(recorder, end_s);
+}
+
+/// Claims the current cycle at each running device, reports a volume in liters, and returns the sum of those.
+fn deliver_fleet_water(simulation: &mut Simulation) -> f64 {
+    let (claim_id, mut total) = (simulation.get_time_s().to_string(), 0.0);
+    for node in (0..FLEET_SIZE as u32).map(NodeId) {
+        if simulation.claim_cycle(node, &claim_id).transpose().unwrap().is_some() {
+            let volume = f64::from(node.0 * 977 % 3000) / 1e3;
+            total += simulation.report_delivery(node, &claim_id, volume, NOW).unwrap().unwrap().delivered;
+        }
+    }
+    total
+}
+
+fn find_missing_reports(file: &TemporaryLedger) -> MissingReports {
+    let options = create_options(Grouping::Cycle, None);
+    export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap().missing_reports
+}
+
+fn list_volumes(file: &TemporaryLedger, node: NodeId, cycle_count: usize) -> Vec<f64> {
+    (0..cycle_count).map(|index| read_device(file, index, node).volumes.delivered).collect()
+}
+
+fn count_signed_bytes(file: &TemporaryLedger) -> usize {
+    let query = "SELECT sum(length(content)) FROM delivery_signatures";
+    rusqlite::Connection::open(&file.path).unwrap().query_row(query, [], |row| row.get(0)).unwrap()
+}
+
+#[test]
+fn a_fleets_deliveries_arrive_within_a_cycle_in_certified_batches_of_a_few_bytes_each() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_fleet_scenario(5), 1).unwrap(), TemporaryLedger::new());
+    let (mut recorder, mut total) = (file.create_recorder(), 0.0);
+    for time_s in [25.0, 100.0, 175.0] {
+        record_until(&mut simulation, &mut recorder, time_s);
+        assert!((sum_all_volumes(&file) - total).abs() < 1e-9, "at {time_s} s");
+        total += deliver_fleet_water(&mut simulation);
+    }
+    record_until(&mut simulation, &mut recorder, 239.0);
+    assert!((sum_all_volumes(&file) - total).abs() < 1e-9);
+    assert!(count_signed_bytes(&file) < 3 * FLEET_SIZE * 8, "{} bytes", count_signed_bytes(&file));
+    let verification = file.verify_against(&simulation).unwrap();
+    assert!(verification.valid_report_count >= 3 * FLEET_SIZE && verification.report_failures.is_empty());
+    assert!(verification.missing_reports.is_empty() && verification.damage.is_none(), "{verification:?}");
+
+    // Byte 40 is among the packed volumes.
+    let statement = "UPDATE delivery_signatures
+        SET content = unhex(substr(hex(content), 1, 80) || iif(substr(hex(content), 81, 2) = '00', '01', '00') || substr(hex(content), 83))";
+    assert_eq!(file.copy_and_alter(statement).verify_against(&simulation).unwrap().valid_report_count, 0);
+}
+
+fn sum_all_volumes(file: &TemporaryLedger) -> f64 {
+    if file.open_ledger().find_latest_cycle().unwrap().is_some() { sum_volumes(file).delivered } else { 0.0 }
+}
+
+#[test]
+fn new_reports_arrive_while_the_recorder_fills_a_gap_of_many_rounds() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_fleet_scenario(60), 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(3025.0);
+    let mut recorder = file.create_recorder();
+    let total = deliver_fleet_water(&mut simulation);
+    record_until(&mut simulation, &mut recorder, 3110.0);
+    assert!(file.open_ledger().list_cycles(0.0..f64::MAX).unwrap().len() < 40);
+    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
+}
+
+#[test]
+fn a_shard_whose_planned_site_is_dead_sends_its_reports_with_their_own_signatures() {
+    let scenario = build_fleet_scenario(6);
+    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+    let site =
+        mesh.get_first_configuration().get_collecting_site(&mesh, mesh.get_shards()[1]).members.clone();
+    let failed = site.iter().filter(|node| node.0 != 0).take(3).map(|node| node.0);
+    let scenario = scenario.add_fault(FaultKind::Crash, failed, 40.0, Fault::NEVER_S);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let mut recorder = file.create_recorder();
+    record_until(&mut simulation, &mut recorder, 150.0);
+    let total = deliver_fleet_water(&mut simulation);
+    record_until(&mut simulation, &mut recorder, 299.0);
+    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9 && count_signed_bytes(&file) > 30 * 100);
+}
+
+#[test]
+fn an_export_is_incomplete_while_the_recorder_has_a_backlog() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_fleet_scenario(20), 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 59.0);
+    let mut total = 0.0;
+    for cycle in 1..9 {
+        simulation.run_until(60.0 * f64::from(cycle) + 25.0);
+        total += deliver_fleet_water(&mut simulation);
+    }
+    simulation.run_until(740.0);
+    let (mut recorder, mut states) = (file.create_recorder(), Vec::new());
+    for step in 1..=100 {
+        record_until(&mut simulation, &mut recorder, 740.0 + f64::from(step));
+        states.push((
+            find_missing_reports(&file).backlog_cycle.is_some(),
+            sum_volumes(&file).delivered > total - 1e-9,
+        ));
+    }
+    states.dedup();
+    assert!(states.contains(&(true, false)) && states.ends_with(&[(false, true)]), "{states:?}");
+}
+
+/// The returned valve delivers 1, 2 and 3 in the first cycles. Both replicas of its second report lose their disks.
+fn lose_second_report() -> (Simulation, TemporaryLedger, NodeId) {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(20, 8, 60.0), 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(20.0);
+    let holders = simulation.get_agent(NodeId(0)).unwrap().list_report_holders();
+    let valve = (1..20).map(NodeId).find(|node| !holders.contains(node)).unwrap();
+    deliver_water(&mut simulation, valve, 20.0, Some(1.0));
+    record_interval(&mut simulation, &file, 20.0, 59.0);
+    deliver_water(&mut simulation, valve, 80.0, Some(2.0));
+    simulation.run_until(90.0);
+    let has_reports = |node: &u32| simulation.get_agent(NodeId(*node)).unwrap().count_replica_bytes() > 0;
+    let replicas = Vec::from_iter((0..20).filter(has_reports));
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, replicas, 90.0, 91.0)).unwrap();
+    deliver_water(&mut simulation, valve, 140.0, Some(3.0));
+    simulation.run_until(150.0);
+    (simulation, file, valve)
+}
+
+#[test]
+fn a_report_that_no_replica_has_is_fetched_from_its_device_and_billed_in_its_own_cycle() {
+    let (mut simulation, file, valve) = lose_second_report();
+    record_interval(&mut simulation, &file, 150.0, 230.0);
+    assert_eq!(list_volumes(&file, valve, 3), [1.0, 2.0, 3.0]);
+    assert!(find_missing_reports(&file).is_empty());
+}
+
+#[test]
+fn an_export_names_the_device_of_a_lost_report_until_that_device_returns() {
+    let (mut simulation, file, valve) = lose_second_report();
+    simulation.inject_fault(&Fault::new(FaultKind::Crash, [valve.0], 150.0, 300.0)).unwrap();
+    let mut recorder = file.create_recorder();
+    record_until(&mut simulation, &mut recorder, 290.0);
+    assert_eq!(list_volumes(&file, valve, 3), [1.0, 0.0, 3.0]);
+    assert_eq!(Vec::from_iter(find_missing_reports(&file).devices), [valve.0.to_string()]);
+    assert_eq!(file.verify_against(&simulation).unwrap().missing_reports, find_missing_reports(&file));
+    record_until(&mut simulation, &mut recorder, 479.0);
+    assert!(list_volumes(&file, valve, 3) == [1.0, 2.0, 3.0] && find_missing_reports(&file).is_empty());
+}
+
+#[test]
+fn reports_go_on_while_no_replica_can_write_its_archive() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 7, 60.0), 1).unwrap(), TemporaryLedger::new());
+    simulation.disable_archive_writes();
+    (0..5).for_each(|cycle| {
+        _ = deliver_water(&mut simulation, VALVE, 60.0 * f64::from(cycle) + 20.0, Some(1.0))
+    });
+    record_interval(&mut simulation, &file, 270.0, 400.0);
+    assert_eq!(list_volumes(&file, VALVE, 5), [1.0; 5]);
+}
+
+/// Its neighbors relay nothing for it meanwhile, and it reports more than its stored state keeps.
+#[test]
+fn the_reports_of_a_device_with_corrupt_firmware_are_billed_in_their_cycles_after_its_repair() {
+    let firmware = FaultKind::CorruptFirmware(FirmwareMode::Covert { relative_bias: 0.1 });
+    let scenario = build_short_scenario(9, 20, 60.0).add_fault(firmware, [VALVE.0], 0.0, 300.0);
+    let scenario = scenario.add_fault(FaultKind::Crash, [VALVE.0], 300.0, 301.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    for index in 0..600 {
+        simulation.run_until(70.0 + 60.0 * f64::from(index / 200) + 0.1 * f64::from(index % 200));
+        simulation.report_delivery(VALVE, &index.to_string(), 0.25, NOW).unwrap().unwrap();
+    }
+    record_interval(&mut simulation, &file, 240.0, 900.0);
+    assert_eq!(list_volumes(&file, VALVE, 5), [0.0, 50.0, 50.0, 50.0, 0.0]);
+}
+
+fn isolate_valve(simulation: &mut Simulation, end_s: f64) {
+    let sides = vec![vec![VALVE], (0..8).map(NodeId).collect()];
+    let fault =
+        Fault::new(FaultKind::Partition { sides, one_way: false }, [], simulation.get_time_s(), end_s);
+    simulation.inject_fault(&fault).unwrap();
+}
+
+/// Returns the column `name` of the lines with delivered water.
+fn list_billed_fields(file: &TemporaryLedger, name: &str) -> Vec<String> {
+    let [fields, volumes] =
+        [name, "delivered"].map(|name| file.export_column(&create_options(Grouping::Device, None), name));
+    fields
+        .into_iter()
+        .zip(volumes)
+        .filter(|(_, volume)| !["", "0"].contains(&volume.as_str()))
+        .map(|(field, _)| field)
+        .collect()
+}
+
+#[test]
+fn outage_water_is_billed_by_its_time_after_a_change_of_period_and_blocks_no_later_claim() {
+    let scenario = build_short_scenario(9, 20, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(70.0);
+    isolate_valve(&mut simulation, 600.0);
+    let mut deployment = scenario.deployment.clone();
+    deployment.workflow.policy.period = Duration::from_secs(180);
+    deployment.schedule_change.unix_time = Some(simulation.get_unix_time() + Duration::from_secs(70));
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    // Cycle 3 begins at 180 s. The valve takes these times for cycles 5 and 6.
+    for time_s in [310.0, 370.0] {
+        simulation.run_until(time_s);
+        simulation.report_delivery(VALVE, &time_s.to_string(), 0.5, NOW).unwrap().unwrap();
+    }
+    deliver_water(&mut simulation, VALVE, 800.0, Some(2.0));
+    record_interval(&mut simulation, &file, 800.0, 899.0);
+    assert_eq!(list_volumes(&file, VALVE, 7), [0.0, 0.0, 0.0, 0.5, 0.5, 0.0, 2.0]);
+}
+
+#[test]
+fn water_of_a_cycle_without_a_round_is_billed_to_the_farm_that_its_device_had_then() {
+    let scenario = build_short_scenario(9, 10, 60.0).add_fault(FaultKind::Pause, 0..8, 60.0, 180.5);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(170.0);
+    simulation.report_delivery(VALVE, "outage", 0.5, NOW).unwrap().unwrap();
+    simulation.run_until(250.0);
+    let mut deployment = scenario.deployment.clone();
+    let seller = std::mem::replace(&mut deployment.devices[VALVE.to_index()].group, "Buyer".into());
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 400.0, 500.0);
+    assert_eq!(simulation.get_manifest_version(NodeId(0)), 2);
+    assert_eq!(list_billed_fields(&file, "farm"), [seller.to_string()]);
+}
+
+/// A rotation of the operator key skips versions too.
+#[test]
+fn a_retired_device_is_billed_although_the_manifest_has_skipped_many_versions() {
+    let scenario = build_short_scenario(9, 10, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 59.0);
+    deliver_water(&mut simulation, VALVE, 80.0, Some(0.75));
+    let mut deployment = scenario.deployment.clone();
+    deployment.devices.pop();
+    deployment.links.retain(|link| !link.nodes.contains(&VALVE));
+    deployment.workflow.stages.truncate(2);
+    (0..40).for_each(|_| _ = simulation.plan_update(&deployment, &[]).unwrap());
+    simulation.submit_manifest(NodeId(0), 41).unwrap().unwrap();
+    assert!(simulation.wait_until(200.0, |simulation| simulation.get_manifest_version(NodeId(0)) == 41));
+    record_interval(&mut simulation, &file, 300.0, 400.0);
+    assert_eq!(list_billed_fields(&file, "delivered"), ["0.75"]);
+}
+
+#[test]
+fn a_late_report_is_noted_by_a_new_ledger_and_billed_by_the_previous_one() {
+    let mut simulation = Simulation::new(&build_short_scenario(9, 24, 300.0), 1).unwrap();
+    let (previous, file) = (TemporaryLedger::new(), TemporaryLedger::new());
+    record_interval(&mut simulation, &previous, 0.0, 30.0);
+    isolate_valve(&mut simulation, 6300.0);
+    deliver_water(&mut simulation, VALVE, 30.0, Some(1.5));
+    record_interval(&mut simulation, &file, 6700.0, 6800.0);
+    let options = create_options(Grouping::Cycle, None);
+    let report = export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
+    assert_eq!([report.volumes.delivered, report.earlier_volume], [0.0, 1.5]);
+    record_interval(&mut simulation, &previous, 6800.0, 6890.0);
+    assert_eq!(list_volumes(&previous, VALVE, 1), [1.5]);
+}
+
+#[test]
+#[should_panic(expected = "the retired device is not billed")]
+fn known_issue_a_device_that_is_retired_while_it_is_cut_off_is_never_billed() {
+    let scenario = build_short_scenario(9, 10, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 30.0);
+    isolate_valve(&mut simulation, 300.0);
+    deliver_water(&mut simulation, VALVE, 30.0, Some(1.5));
+    let mut deployment = scenario.deployment.clone();
+    deployment.devices.pop();
+    deployment.links.retain(|link| !link.nodes.contains(&VALVE));
+    deployment.workflow.stages.truncate(2);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 480.0, 599.0);
+    assert_eq!(sum_volumes(&file).delivered, 1.5, "the retired device is not billed");
+}
