@@ -19,6 +19,9 @@ pub(crate) struct Cursor {
     first_cycle: u64,
     /// The published revision of each cycle from `first_cycle` on.
     revisions: BTreeMap<u64, u64>,
+    /// The latest cycles that had reports and no round in the ledger, as after a move of its file.
+    #[serde(default)]
+    unrecorded_cycles: BTreeSet<u64>,
     /// The round and the cycle of the retained messages.
     pub retained_round: Option<(u64, u64)>,
     /// The devices' topics that have a retained message.
@@ -59,11 +62,28 @@ impl Cursor {
     /// Returns the first cycle that is new or corrected, with its revision.
     pub fn find_changed_cycle(&self, ledger: &Ledger) -> Result<Option<(u64, u64)>, LedgerError> {
         let revisions = ledger.list_revisions(self.first_cycle, MAX_TRACKED_CYCLE_COUNT + 1)?;
-        Ok(revisions.into_iter().find(|(cycle, revision)| self.revisions.get(cycle) != Some(revision)))
+        let changed =
+            revisions.into_iter().find(|(cycle, revision)| self.revisions.get(cycle) != Some(revision));
+        let Some(first_cycle) = self.unrecorded_cycles.first().filter(|_| changed.is_none()) else {
+            return Ok(changed);
+        };
+        let revisions = ledger.list_revisions(*first_cycle, MAX_TRACKED_CYCLE_COUNT)?;
+        Ok(revisions.into_iter().find(|(cycle, _)| self.unrecorded_cycles.contains(cycle)))
+    }
+
+    /// Makes `cycle` count as changed once it is recorded. Returns whether its round has been published, whose volumes a
+    /// message without that round would replace with 0.
+    pub fn mark_unrecorded(&mut self, cycle: u64) -> bool {
+        self.unrecorded_cycles.insert(cycle);
+        if self.unrecorded_cycles.len() > MAX_TRACKED_CYCLE_COUNT {
+            self.unrecorded_cycles.pop_first();
+        }
+        self.revisions.contains_key(&cycle)
     }
 
     pub fn mark_published(&mut self, cycle: u64, revision: u64) {
-        self.revisions.insert(cycle, revision);
+        self.unrecorded_cycles.remove(&cycle);
+        self.revisions.extend((cycle >= self.first_cycle).then_some((cycle, revision)));
         if self.revisions.len() > MAX_TRACKED_CYCLE_COUNT
             && let Some((oldest_cycle, _)) = self.revisions.pop_first()
         {

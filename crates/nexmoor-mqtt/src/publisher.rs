@@ -247,6 +247,7 @@ impl Publisher {
                     self.ledger.read_billed_cycle(&manifest.mesh.get_manifest().workflow, cycle)?;
                 (row.start_unix_s, list_volumes(billed_cycle))
             }
+            None if self.cursor.mark_unrecorded(cycle) => return Ok(Vec::new()),
             None => (self.ledger.compute_cycle_start(cycle)?, self.ledger.read_unrecorded_cycle(cycle)?),
         };
         let rows_by_name = HashMap::<_, _>::from_iter(rows.iter().map(|row| (&row.device, row)));

@@ -200,6 +200,42 @@ fn results_and_deliveries_of_running_agents_arrive_across_a_broker_restart() {
 }
 
 #[test]
+fn reports_that_precede_their_rounds_in_a_new_ledger_zero_no_published_allocation() {
+    let Some(broker) = Broker::start(18_700) else { return };
+    let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.get_path("ledger.sqlite"));
+    let fixture =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/f040e541/stateful/ledger.sqlite");
+    fs::copy(fixture, ledger).unwrap();
+    let list_allocations = || {
+        let payloads = subscriber.list_payloads("/devices/V-1/delivery").into_iter();
+        Vec::from_iter(
+            payloads
+                .filter(|payload| payload["delivered"] == 0.25)
+                .map(|payload| payload["allocated"].as_f64()),
+        )
+    };
+    let _publisher = broker.spawn_publisher(ledger, &["--from-start"]);
+    let cycles = list_recorded_cycles(ledger);
+    wait_until("all cycles arrive", || {
+        subscriber.list_cycles("nexmoor/cycle") == cycles && !list_allocations().is_empty()
+    });
+
+    let connection = rusqlite::Connection::open(ledger).unwrap();
+    connection.busy_timeout(std::time::Duration::from_secs(60)).unwrap();
+    let statements = "BEGIN IMMEDIATE;
+        CREATE TABLE old_cycles AS SELECT * FROM cycles; CREATE TABLE old_certificates AS SELECT * FROM certificates;
+        DELETE FROM cycles; DELETE FROM certificates;
+        UPDATE delivery_reports SET number = number + 1000; UPDATE delivery_ranges SET report = report + 1000; COMMIT";
+    connection.execute_batch(statements).unwrap();
+    // The reports are read again, which sends nothing to wait for.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let statements = "BEGIN IMMEDIATE;
+        INSERT INTO cycles SELECT * FROM old_cycles; INSERT INTO certificates SELECT * FROM old_certificates; COMMIT";
+    connection.execute_batch(statements).unwrap();
+    assert!(list_allocations().iter().all(|volume| *volume > Some(0.0)), "{:?}", list_allocations());
+}
+
+#[test]
 fn a_stored_ledger_is_published_with_filled_gaps_and_restored_retained_messages() {
     let Some(mut broker) = Broker::start(18_200) else { return };
     let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.copy_fixture());
