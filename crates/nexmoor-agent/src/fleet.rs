@@ -376,7 +376,8 @@ impl Fleet {
             } else {
                 Ipv6Addr::UNSPECIFIED.into()
             }
-            && let Ok(links) = UdpLinks::bind(&SocketAddr::new(ip, address.port()).to_string())
+            // Another agent on this host may have that port. Neighbors reply to the source of a handshake.
+            && let Some(links) = [address.port(), 0].into_iter().find_map(|port| UdpLinks::bind(&SocketAddr::new(ip, port).to_string()).ok())
         {
             warn!(%error, "the agent exits unless a neighbor offers a newer manifest within {WILDCARD_TIMEOUT:?}");
             self.has_wildcard_address = true;

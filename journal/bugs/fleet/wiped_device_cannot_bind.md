@@ -5,8 +5,10 @@ A damaged installed manifest also ended an agent whose data directory had a vali
 
 **Cause.** The agent fell back to the manifest of its installation, and had to bind that address before it could fetch a newer one.
 
-**Fix.** An agent without a stored manifest whose host lacks the address listens on all addresses. It binds its proper address at the switch. If no neighbor offers a newer manifest within 60 s, it binds the installed address again, or exits with the former error.
+**Fix.** An agent without a stored manifest whose host lacks the address listens on all addresses, and on any port if its own is taken. It binds its proper address at the switch. If no neighbor offers a newer manifest within 60 s, it binds the installed address again, or exits with the former error.
 A damaged installed manifest is reported as `storage_damaged`, and the stored one runs.
+
+My first version kept the port, and failed the script, whose agents share one host and one port number.
 
 **Tests.** `a_wiped_device_whose_host_lacks_its_installed_address_fetches_the_manifest` and `a_device_with_a_damaged_installed_manifest_runs_the_stored_one`.
 

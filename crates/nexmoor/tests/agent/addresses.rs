@@ -74,7 +74,8 @@ async fn read_version_after_move(moved: &[usize]) -> u32 {
 async fn a_wiped_device_whose_host_lacks_its_installed_address_fetches_the_manifest() {
     let mesh = TestMesh::new(2);
     let mut installed = mesh.plan.mesh.get_manifest().clone();
-    let (_, port) = installed.devices[1].address.as_deref().unwrap().rsplit_once(':').unwrap();
+    let address = installed.devices[1].address.clone().unwrap();
+    let (_, port) = address.rsplit_once(':').unwrap();
     // No host has an address of this documentation range. Only device 1 runs this manifest, so no frame is sent there.
     installed.devices[1].address = Some(format!("192.0.2.1:{port}").into());
     let signed = SignedManifest::sign(&installed, &mesh.plan.operator_key, <[u8]>::len).unwrap();
@@ -84,6 +85,7 @@ async fn a_wiped_device_whose_host_lacks_its_installed_address_fetches_the_manif
     fs::copy(mesh.get_path("operator.key"), mesh.get_path("plan/operator.key")).unwrap();
     mesh.run_checked("plan . --out plan", 0, "Manifest version 2");
     fs::copy(plan_directory.get_manifest_path(), mesh.get_path("0/manifest.bin")).unwrap();
+    let _same_port = UdpSocket::bind(address.replace(".2:", ".3:")).unwrap();
     let agents = ["0", "1"].map(|name| mesh.start_device(name));
     agents[1].wait_for_status(|status| status.manifest_version == 2).await;
     mesh.start_mesh("plan", &agents[0]);
