@@ -9,7 +9,9 @@ use alloc::vec::Vec;
 
 use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
-use crate::distribution::{Readiness, StateHandover, UpdateError, UpdateStatus, can_follow_council};
+use crate::distribution::{
+    Readiness, StateHandover, UpdateError, UpdateStatus, can_follow_council, has_new_neighbor,
+};
 use crate::link::LinkEvent;
 use crate::manifest::{DecidedCouncil, ManifestHeader, SignedManifest, StageSpec};
 use crate::protocol::Protocol;
@@ -110,8 +112,12 @@ impl Agent {
             // The manifest may be the repair of a log that has never started.
             let has_log_begun =
                 agent.is_manifest_decided() && agent.protocol.runtime.store.get_state().has_joined_log();
-            // The operator hands a manifest to a device without neighbors because none of its present links serves.
-            if is_submitted && !agent.slots.neighbors.iter().any(|node| agent.is_neighbor_responsive(*node)) {
+            // The operator hands a manifest to a device whose present links do not serve. Its switch releases no other device.
+            let needs_new_links =
+                !agent.slots.neighbors.iter().any(|node| agent.is_neighbor_responsive(*node))
+                    || (!agent.is_log_running(now)
+                        && next.as_ref().is_some_and(|next| has_new_neighbor(mesh, next, agent.get_node())));
+            if is_submitted && needs_new_links {
                 agent.distribution.cancel_state_handover();
             } else if has_handover && !is_abandoned && has_log_begun {
                 agent.distribution.set_state_handover(match is_resumed {

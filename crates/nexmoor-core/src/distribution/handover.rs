@@ -16,13 +16,25 @@ pub(crate) enum StateHandover {
     Resumed,
 }
 
+fn list_directed_links(manifest: &Manifest) -> BTreeSet<[Option<NodeId>; 2]> {
+    let links = manifest.links.iter().map(|link| link.nodes.map(Some));
+    links.flat_map(|[first, second]| [[first, second], [second, first]]).collect()
+}
+
+/// Returns whether `next` gives `node` a neighbor that it lacks in `mesh`.
+pub(crate) fn has_new_neighbor(mesh: &Mesh, next: &Manifest, node: NodeId) -> bool {
+    let next_nodes = mesh.get_manifest().map_nodes(next);
+    let neighbors = mesh.get_neighbors(node).iter().map(|neighbor| next_nodes[neighbor.node.to_index()]);
+    let present = BTreeSet::from_iter(neighbors);
+    let mut links = list_directed_links(next).into_iter();
+    links.any(|[first, second]| first == next_nodes[node.to_index()] && !present.contains(&second))
+}
+
 /// Returns whether the links that `next` keeps connect `node` to a member of `council`, and with the retired members to a
 /// quorum. Otherwise no neighbor might tell it that the state is saved.
 pub(crate) fn can_follow_council(mesh: &Mesh, next: &Manifest, node: NodeId, council: &Committee) -> bool {
     let next_nodes = mesh.get_manifest().map_nodes(next);
-    let links = next.links.iter().map(|link| link.nodes.map(Some));
-    let next_links =
-        BTreeSet::from_iter(links.flat_map(|[first, second]| [[first, second], [second, first]]));
+    let next_links = list_directed_links(next);
     let (mut reached, mut pending) = (BTreeSet::from([node]), Vec::from([node]));
     while let Some(node) = pending.pop() {
         for neighbor in mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node) {

@@ -16,7 +16,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use self::download::{Download, WINDOW_SIZE};
-pub(crate) use self::handover::{StateHandover, can_follow_council};
+pub(crate) use self::handover::{StateHandover, can_follow_council, has_new_neighbor};
 pub use self::message::TransferMessage;
 pub use self::readiness::{Readiness, ReadinessError};
 pub use self::summary::ManifestSummary;

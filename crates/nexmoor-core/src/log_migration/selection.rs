@@ -12,7 +12,7 @@ use super::state_selection::{find_min_version, select_candidate};
 use crate::command::VersionedParameter;
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
-use crate::manifest::{Committee, Configuration, get_log_version};
+use crate::manifest::{Committee, Configuration, Sites, get_log_version};
 use crate::wire::{
     Agreement, Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, InputClock, NodeSet,
     Report, Signed, Source, StatePlan, StateVersion,
@@ -152,8 +152,28 @@ impl<'a> ReportSet<'a> {
         named
             .chain(sites.chain([council]).flat_map(|committee| committee.members.iter().copied()))
             .chain(self.get_endorsers().members.iter())
+            .chain(self.list_site_neighbors())
             .filter(|node| !self.mesh.get_manifest().lineage.lost.contains(*node))
             .collect()
+    }
+
+    /// Returns the neighbors of the planned members of each region's sites, if the first council and those members have all
+    /// reported empty disks in an epoch. Only the region's other devices can then name the members that have replaced them.
+    fn list_site_neighbors(&self) -> Vec<NodeId> {
+        let Configuration { council, regions, .. } = &**self.mesh.get_first_configuration();
+        let are_disks_empty = |members: &[NodeId]| {
+            let members = members.iter().copied().collect();
+            self.has_all_reports(&members)
+                && self
+                    .list_reports(&members)
+                    .all(|report| report.next_round == Round(0) && report.complete_from.is_none())
+        };
+        if !(self.starts_epoch() && are_disks_empty(&council.members)) {
+            return Vec::new();
+        }
+        let members =
+            regions.iter().map(Sites::list_members).filter(|members| are_disks_empty(members)).flatten();
+        members.flat_map(|member| self.mesh.get_neighbors(member)).map(|neighbor| neighbor.node).collect()
     }
 
     /// Returns how many members every quorum of the whole `committee` shares with the reporters for which

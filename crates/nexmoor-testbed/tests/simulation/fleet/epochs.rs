@@ -269,8 +269,9 @@ fn a_recovery_counts_every_cycle_since_its_plan_as_used() {
     );
 }
 
-/// With `is_immediate`, the empty disks switch before they have fetched any decision or table.
-fn check_moved_site(is_immediate: bool) {
+/// With `is_immediate`, the empty disks switch before they have fetched any decision or table. With `is_site_wiped`, the
+/// replaced members lose their disks too.
+fn check_moved_site(is_immediate: bool, is_site_wiped: bool) {
     let scenario = create_ring(60).add_readings(0, |_| vec![1.0]);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 12), scenario.deployment);
     wait_for_value(&mut simulation, 1, 1.0, 60.0);
@@ -288,7 +289,10 @@ fn check_moved_site(is_immediate: bool) {
     acknowledge_input(&mut simulation, device, 8.0);
     simulation.run_for(5.0);
 
-    for node in (0..60).map(NodeId).filter(|node| planned.has_member(*node) && !suspended.contains(&node)) {
+    for node in (0..60)
+        .map(NodeId)
+        .filter(|node| planned.has_member(*node) && (is_site_wiped || !suspended.contains(&node)))
+    {
         add_fault(&mut simulation, FaultKind::WipeDisk, node.0, 1.0);
     }
     simulation.run_for(1.1);
@@ -313,12 +317,17 @@ fn check_moved_site(is_immediate: bool) {
 
 #[test]
 fn an_epoch_asks_a_moved_site_that_no_council_member_names() {
-    check_moved_site(true);
+    check_moved_site(true, false);
+}
+
+#[test]
+fn an_epoch_asks_a_moved_site_that_no_planned_member_names() {
+    check_moved_site(true, true);
 }
 
 #[test]
 fn outdated_tables_do_not_refute_the_input_that_a_moved_site_holds() {
-    check_moved_site(false);
+    check_moved_site(false, false);
 }
 
 #[test]

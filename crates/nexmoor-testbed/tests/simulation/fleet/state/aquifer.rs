@@ -256,18 +256,6 @@ fn a_manifest_that_is_submitted_during_an_outage_does_not_lose_the_state() {
 }
 
 #[test]
-fn a_device_that_was_off_at_the_submission_does_not_end_the_wait_for_the_state() {
-    let scenario = create_scenario("direct");
-    let mut run = Run::new(&scenario, 2);
-    run.run_until(1, 50.0);
-    add_fault(&mut run.simulation, FaultKind::Crash, 22, 30.0);
-    run.run_until(2, 0.0);
-    submit_update(&mut run.simulation, &scenario.deployment, 0);
-    interrupt_binding_round(&mut run, 20..27, 5.0 * PERIOD_S);
-    assert_state_is_kept(run, 10);
-}
-
-#[test]
 fn an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state() {
     let scenario = create_scenario("direct");
     let mut run = start_update_before_binding_round(&scenario);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use nexmoor_core::manifest::{Committee, Link};
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_plan::{Deployment, NewEpoch};
+use nexmoor_plan::{Deployment, NewEpoch, parse_workflow};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 
 use super::super::{add_fault, add_link, add_partition, submit_update};
@@ -180,6 +180,9 @@ fn run_until_decision(run: &mut Run) {
 fn later_sites_finish_a_binding_round_whose_own_sites_are_gone() {
     let mut deployment = build_dense_district(DEVICE_COUNT, "direct");
     deployment.workflow.policy.region_size = 30;
+    // An order statistic of many distinct values takes a phase.
+    let median = "[[input]]\nname = 'demand'\nminimum = 0\nmaximum = 10\n[[stage]]\nname = 'median'\nprocessor = 'trimmed_mean'\nfield = 'demand'";
+    deployment.workflow.stages.extend(parse_workflow(median).unwrap().stages);
     let mut run = start_district(&deployment);
     let configuration = run.simulation.get_mesh().get_first_configuration().clone();
     let select_members = |site: &Committee| {
@@ -189,9 +192,10 @@ fn later_sites_finish_a_binding_round_whose_own_sites_are_gone() {
         });
         members.into_iter().take(3)
     };
+    for node in 0..DEVICE_COUNT as u32 {
+        run.simulation.submit_input(NodeId(node), &[1.0 + f64::from(node) / 17.0]).unwrap();
+    }
     let lost = Vec::from_iter(configuration.regions[0].0.iter().flat_map(select_members));
-    // The first farm's balance runs out in cycle 2, so the guess misses.
-    run.simulation.submit_parameter(NodeId(0), "farm_0", 2.5 * DEVICE_COUNT as f64).unwrap();
     run_until_decision(&mut run);
     let others = Vec::from_iter(run.simulation.get_mesh().get_nodes().filter(|node| !lost.contains(node)));
     crash_devices(&mut run, &lost, 20.0 * PERIOD_S);
@@ -235,10 +239,56 @@ fn a_second_plan_near_the_switch_of_the_first_does_not_stop_the_rounds() {
     let remaining =
         run.simulation.update_agent(NodeId(0), |_, now| status.activation_time.unwrap() - now).unwrap();
     run.run_until(0, run.simulation.get_time_s() + remaining.as_secs_f64() - 2.0);
-    add_partition(&mut run.simulation, [0..12, 12..24], 10.0);
+    let council = run.simulation.get_mesh().get_first_configuration().council.members.clone();
+    let (first, second): (Vec<_>, Vec<_>) =
+        (0..24).map(NodeId).partition(|node| council.iter().filter(|member| *member < node).count() < 8);
+    let (kind, now_s) =
+        (FaultKind::Partition { sides: vec![first, second], one_way: false }, run.simulation.get_time_s());
+    run.simulation.inject_fault(&Fault::new(kind, [], now_s, now_s + 2.6)).unwrap();
     submit_update(&mut run.simulation, &deployment, 0);
-    run.simulation.run_for(9.0);
-    assert_eq!([0, 18].map(|index| run.simulation.get_manifest_version(NodeId(index))), [1, 2]);
+    run.simulation.run_for(2.5);
+    assert_eq!([0, 23].map(|index| run.simulation.get_manifest_version(NodeId(index))), [1, 2]);
     assert_state_continues(&mut run, "direct", 8, 24);
     assert_eq!(run.simulation.get_manifest_version(NodeId(0)), 3);
+}
+
+#[test]
+fn a_cut_off_farm_takes_its_new_link_once_the_operator_submits_the_plan_there() {
+    let mut deployment = build_dense_district(24, "direct");
+    let farm = [NodeId(22), NodeId(23)];
+    deployment.links.retain(|link| link.nodes == farm || !link.nodes.iter().any(|node| farm.contains(node)));
+    add_link(&mut deployment, [21, 22]);
+    let mut run = start_district(&deployment);
+    add_link(&mut deployment, [10, 23]);
+    let version = submit_update(&mut run.simulation, &deployment, 0);
+    run.simulation.run_for(10.0);
+    add_partition(&mut run.simulation, [21..22, 22..23], 20.0 * PERIOD_S);
+    run.run_until(6, 0.0);
+    assert_eq!([0, 23].map(|index| run.simulation.get_manifest_version(NodeId(index))), [2, 1]);
+    assert_eq!(run.simulation.submit_manifest(NodeId(23), version), Some(Ok(())));
+    assert_state_continues(&mut run, "direct", 8, 24);
+}
+
+/// That device is in no committee, so it cannot know of the unsaved round. Half the council returns soon after it.
+#[test]
+fn a_device_that_was_off_at_the_submission_does_not_end_the_wait_for_the_state() {
+    let deployment = build_grid_district();
+    let mut run = start_district(&deployment);
+    let (mesh, configuration) =
+        (run.simulation.get_mesh().clone(), run.simulation.get_mesh().get_first_configuration().clone());
+    let late = mesh.get_nodes().find(|node| !configuration.has_member(*node)).unwrap();
+    crash_devices(&mut run, &[late], 30.0);
+    run.run_until(2, 0.0);
+    submit_update(&mut run.simulation, &deployment, configuration.council.members[0].0);
+    run_until_decision(&mut run);
+    let (absent, present): (Vec<_>, Vec<_>) = mesh
+        .get_nodes()
+        .filter(|node| *node != late)
+        .partition(|node| configuration.council.members[..8].contains(node));
+    crash_devices(&mut run, &present, 1.0);
+    crash_devices(&mut run, &absent, 5.0 * PERIOD_S);
+    run.run_until(6, 30.0);
+    assert!(mesh.get_nodes().all(|node| run.simulation.get_manifest_version(node) == 1));
+    assert_state_continues(&mut run, "direct", 11, LARGE_DEVICE_COUNT);
+    assert_eq!(run.simulation.get_manifest_version(late), 2);
 }
