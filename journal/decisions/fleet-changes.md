@@ -107,7 +107,7 @@ On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and one seed of si
 - A device serves only the newest manifest that it has heard of. If the one device that holds it fails early, the update [waits](../bugs/rounds/K-D11.md) for that device or for another `update-manifest`.
 - The agent keeps the signed manifest in memory to serve it: 716 kB at 4,000 devices.
 - A recovery [waits](../bugs/rounds/K-D10.md) for every table that a report lists. A corrupt device that withholds one must be declared lost.
-- If every council disk is lost, only the planned site members report. A table that only their replacements hold is not found, which matters if its devices' disks are lost too.
+- If every council disk is lost, the planned site members report, and [if their disks are empty](../bugs/fleet/epoch_misses_replaced_site.md), their neighbors.
 - A parameter that a revoked key signs between `rotate-key` and the manifest's arrival is acknowledged and then dropped. No device can tell it from a thief's.
 - A device that has missed the old manifest's binding round [cannot fetch it](../bugs/fleet/restart_after_switch_loses_binding.md) after the switch.
 

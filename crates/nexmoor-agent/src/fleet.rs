@@ -395,8 +395,7 @@ impl Fleet {
         unix_time: Duration,
     ) -> Option<RunnableManifest> {
         let (key, next) = (self.identity.recovery_key, newest.mesh.get_manifest());
-        let version = find_stored_version(stored_state)
-            .filter(|version| *version < next.version && next.workflow.has_state())?;
+        let version = find_stored_version(stored_state).filter(|version| *version < next.version)?;
         let signed = [installed, &self.directory]
             .into_iter()
             .filter_map(|directory| directory.read_signed_manifest(&key).ok())

@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 
 use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
+use crate::delivery::Deliveries;
 use crate::distribution::{
     Readiness, StateHandover, UpdateError, UpdateStatus, can_follow_council, has_new_neighbor,
 };
@@ -16,17 +17,26 @@ use crate::link::LinkEvent;
 use crate::manifest::{DecidedCouncil, ManifestHeader, SignedManifest, StageSpec};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
-use crate::storage::StoredState;
+use crate::storage::{MemberState, Store, StoredState};
 use crate::time::Duration;
 use crate::{Answer, Instant, Manifest, Mesh, NodeId};
 
 /// Returns the version of the manifest under which `stored_state` was written.
 pub fn find_stored_version(stored_state: &[u8]) -> Option<u32> {
-    StoredState::decode_index(stored_state).map(|index| index.version)
+    StoredState::decode_unmigrated(stored_state).map(|(_, index)| index.version)
+}
+
+/// Returns whether the latest decision or lock in `member` has a binding round that some table lacks.
+fn has_unsaved_round(member: &MemberState) -> bool {
+    let decided = member.chain.get_latest_decision().map(|decision| &decision.content.proposal);
+    let locked = member.acceptor.get_locked_proposal();
+    let locked = locked.filter(|locked| decided.is_none_or(|decided| locked.round > decided.round));
+    decided.into_iter().chain(locked).any(|proposal| proposal.find_unsaved_round(None).is_some())
 }
 
 /// Returns whether an agent with `stored_state` must start under `previous`, and pass `next` to [`Agent::resume_update`].
-/// Otherwise it starts under `next`. Only the log of `previous` can save the state of its last binding round.
+/// Otherwise it starts under `next`. Only the log of `previous` can save the state of its last binding round, and take
+/// the reports of a device that `next` retires. Such a device stays only for those, since no further report would be billed.
 pub fn should_resume_update(
     stored_state: &[u8],
     previous: &Mesh,
@@ -34,8 +44,11 @@ pub fn should_resume_update(
     unix_time: Duration,
 ) -> bool {
     let manifest = previous.get_manifest();
-    next.keeps_state_of(manifest)
-        && StoredState::decode_index(stored_state).is_some_and(|index| index.digest == previous.get_digest())
+    let Some((state, index)) = StoredState::decode_unmigrated(stored_state) else { return false };
+    let is_retired = next.devices.iter().all(|device| device.signing_key != state.device.owner);
+    let may_be_saving = next.keeps_state_of(manifest) && (!is_retired || has_unsaved_round(&state.member));
+    (may_be_saving || (is_retired && Deliveries::default().has_backlog(&Store::new(state))))
+        && index.digest == previous.get_digest()
         && next.check_history(manifest).is_ok()
         && !next.forgets_lost_devices(manifest)
         && !next.misdates_cycle(manifest, manifest.workflow.policy.locate_cycle(unix_time).0)
@@ -313,14 +326,9 @@ impl Agent {
                 outcome.is_some_and(|view| view.evaluator.header.round <= proposal.round)
                     && self.is_log_running(now)
             };
-            let locked = self.protocol.runtime.get_member_state().acceptor.get_locked_proposal();
-            let is_unsaved = locked
-                .filter(|locked| locked.round > proposal.round)
-                .into_iter()
-                .chain([proposal])
-                .any(|held| held.find_unsaved_round(None).is_some());
             // No neighbor tells a retired device of the switch, so it stays only for a save that it knows to be due.
-            is_unsaved || !(self.protocol.deliveries.is_retiring || has_latest_decision())
+            has_unsaved_round(self.protocol.runtime.get_member_state())
+                || !(self.protocol.deliveries.is_retiring || has_latest_decision())
         };
         self.distribution.is_activation_due(now, &self.slots.links, is_saving)
     }

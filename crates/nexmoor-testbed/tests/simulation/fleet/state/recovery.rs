@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use nexmoor_core::manifest::{Committee, Link};
+use nexmoor_core::wire::Item;
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_plan::{Deployment, NewEpoch, parse_workflow};
+use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 
 use super::super::{add_fault, add_link, add_partition, submit_update};
 use super::random_faults::{build_district, check_district, count_settled_devices, start_run};
 use super::{ALLOCATION, GROUNDWATER, PERIOD_S, Run};
+use crate::schedules::drop_items;
 
 const DEVICE_COUNT: usize = 48;
 /// The other devices are a quorum without one region and its sites.
@@ -175,16 +177,22 @@ fn run_until_decision(run: &mut Run) {
     }
 }
 
+/// Adds a solve that reads no allocation, and so takes a phase in every round.
+fn add_steady_solve(mut deployment: Deployment) -> Deployment {
+    let mut steady = deployment.workflow.stages[GROUNDWATER].clone();
+    (steady.name, steady.upstream) = ("steady".into(), Vec::new());
+    steady.settings.retain(|key, _| ["matrix", "constant", "method"].contains(&key.as_str()));
+    deployment.workflow.stages.push(steady);
+    deployment
+}
+
 /// No site of the binding round's own configuration can sign the phase that a blackout has interrupted.
 #[test]
 fn later_sites_finish_a_binding_round_whose_own_sites_are_gone() {
-    let mut deployment = build_dense_district(DEVICE_COUNT, "direct");
+    let mut deployment = add_steady_solve(build_dense_district(DEVICE_COUNT, "direct"));
     deployment.workflow.policy.region_size = 30;
-    // An order statistic of many distinct values takes a phase.
-    let median = "[[input]]\nname = 'demand'\nminimum = 0\nmaximum = 10\n[[stage]]\nname = 'median'\nprocessor = 'trimmed_mean'\nfield = 'demand'";
-    deployment.workflow.stages.extend(parse_workflow(median).unwrap().stages);
     let mut run = start_district(&deployment);
-    let configuration = run.simulation.get_mesh().get_first_configuration().clone();
+    let configuration = run.simulation.get_status(NodeId(0)).unwrap().configuration;
     let select_members = |site: &Committee| {
         let mut members = site.members.clone();
         members.sort_by_key(|node| {
@@ -192,11 +200,10 @@ fn later_sites_finish_a_binding_round_whose_own_sites_are_gone() {
         });
         members.into_iter().take(3)
     };
-    for node in 0..DEVICE_COUNT as u32 {
-        run.simulation.submit_input(NodeId(node), &[1.0 + f64::from(node) / 17.0]).unwrap();
-    }
     let lost = Vec::from_iter(configuration.regions[0].0.iter().flat_map(select_members));
-    run_until_decision(&mut run);
+    // The restart removes this filter.
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 15.0);
     let others = Vec::from_iter(run.simulation.get_mesh().get_nodes().filter(|node| !lost.contains(node)));
     crash_devices(&mut run, &lost, 20.0 * PERIOD_S);
     crash_devices(&mut run, &others, 1.0);
@@ -226,6 +233,11 @@ fn a_plan_that_retires_a_third_of_the_council_waits_for_the_state() {
     run.run_until(10, 50.0);
     let answers = run.simulation.get_agent(entry).unwrap().get_binding_answers();
     assert_eq!((run.simulation.get_manifest_version(entry), answers[GROUNDWATER].reason), (2, None));
+    // A retired device that starts again would confirm reports that no replica takes.
+    let retired = NodeId(replaced[0].parse().unwrap());
+    crash_devices(&mut run, &[retired], 1.0);
+    run.simulation.run_for(2.0);
+    assert!(run.simulation.get_agent(retired).is_none());
 }
 
 /// Version 3 reaches one side before its switch to version 2, and the other side after it.
@@ -248,6 +260,9 @@ fn a_second_plan_near_the_switch_of_the_first_does_not_stop_the_rounds() {
     submit_update(&mut run.simulation, &deployment, 0);
     run.simulation.run_for(2.5);
     assert_eq!([0, 23].map(|index| run.simulation.get_manifest_version(NodeId(index))), [1, 2]);
+    // After a restart, no device takes its log to be running.
+    run.simulation.run_for(10.0);
+    crash_devices(&mut run, &Vec::from_iter((0..24).map(NodeId)), 1.0);
     assert_state_continues(&mut run, "direct", 8, 24);
     assert_eq!(run.simulation.get_manifest_version(NodeId(0)), 3);
 }
@@ -291,4 +306,33 @@ fn a_device_that_was_off_at_the_submission_does_not_end_the_wait_for_the_state()
     assert!(mesh.get_nodes().all(|node| run.simulation.get_manifest_version(node) == 1));
     assert_state_continues(&mut run, "direct", 11, LARGE_DEVICE_COUNT);
     assert_eq!(run.simulation.get_manifest_version(late), 2);
+}
+
+/// The allocation of cycle 2 is released, a later stage's phase never ends, and the council loses its quorum.
+#[test]
+#[should_panic(expected = "StateLost")]
+fn known_issue_an_epoch_loses_the_state_if_no_site_has_finished_the_last_binding_round() {
+    let deployment = add_steady_solve(build_dense_district(DEVICE_COUNT, "direct"));
+    let mut run = start_district(&deployment);
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 15.0);
+    let lost = list_expendable_members(&run, 6);
+    crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
+    let entry = submit_epoch(&mut run, &deployment, &lost);
+    run.simulation.keep_values(entry, 2);
+    run.run_until(8, 50.0);
+    assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+}
+
+#[test]
+#[should_panic(expected = "left: 0")]
+fn known_issue_a_region_that_fails_before_its_backup_stops_the_rounds_despite_a_suspension() {
+    let mut run = start_district(&build_grid_district());
+    let (devices, holders) = list_region_holders(&run);
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Table(..) | Item::TableDelta(..)));
+    run.run_until(2, 30.0);
+    crash_devices(&mut run, &holders, 20.0 * PERIOD_S);
+    let entry = run.simulation.get_mesh().get_nodes().find(|node| !holders.contains(node)).unwrap();
+    run.simulation.submit_suspension(entry, devices.iter().map(|node| node.0.to_string()).collect()).unwrap();
+    assert_state_continues(&mut run, "direct", 5, LARGE_DEVICE_COUNT - holders.len());
 }
