@@ -368,3 +368,33 @@ fn a_custom_processor_ends_an_element_only_with_consent() {
     let accepted_losses = vec!["usage.elements".into()];
     assert_eq!(plan_next(Deployment { accepted_losses, ..create_deployment("south") }), None);
 }
+
+#[test]
+fn a_reset_that_may_mean_months_is_refused() {
+    let project = Project::with_allotment();
+    project.replace_text("caps.csv", "yearly 04-01", "every 3M");
+    project.run_checked("", 1, "the resets of allotment_farm_north, \"every 3M\", have the ambiguous unit M");
+    project.replace_text("caps.csv", "every 3M", "Every 30m");
+    project.assert_planned("", "resets Every 30m, next at");
+}
+
+#[test]
+fn initial_heads_without_a_column_of_storage_are_refused() {
+    let project = Project::with_aquifer();
+    project.replace_text("recharge.csv", "storage_m2", "Storage (ft2)");
+    project.run_checked("--accept-loss groundwater", 1, "initial_head_m needs a column storage_m2");
+}
+
+#[test]
+fn a_regression_without_limits_needs_its_tuning_setting() {
+    let project = Project::with_allotment();
+    for (processor, key) in [("admm", "penalty"), ("gradient_tracking", "step_size")] {
+        let stage = format!(
+            "[[input]]\nname = 'sun'\n[[stage]]\nname = 'fit'\nprocessor = '{processor}'\nfeatures = ['sun', 1]\n\
+             target = 'demand'\nridge = 0.5\n"
+        );
+        project.write_file("workflow.toml", &format!("{STAGES}{stage}"));
+        project.run_checked("--drop-inputs", 1, &format!("a minimum and a maximum, or set {key}"));
+        project.assert_planned(&format!("--drop-inputs --dry-run --set fit.{key}=0.1"), "Dry run");
+    }
+}

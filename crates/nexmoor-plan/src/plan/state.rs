@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::feedback::compute_layout_hash;
-use nexmoor_core::manifest::{Loss, Manifest, Setting, StageSpec, StateHistory};
+use nexmoor_core::manifest::{Loss, Manifest, Setting, StageSpec, StateHistory, list_allotments};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError, Settings};
 
 use crate::PlanError;
@@ -32,6 +32,21 @@ fn check_sources(mesh: &Mesh, stages: &[Arc<dyn Algorithm>], stage_index: usize)
     Ok(())
 }
 
+/// Refuses an allotment that resets `every 3M`, which may mean months. Agents read minutes, as stored manifests require.
+fn check_resets(manifest: &Manifest, spec: &StageSpec) -> Result<(), SettingError> {
+    let is_ambiguous = |word: &str| word.strip_suffix('M').is_some_and(|count| count.parse::<u64>().is_ok());
+    for allotment in list_allotments(manifest, spec) {
+        if let Some(resets) = allotment.resets.filter(|resets| resets.split_whitespace().any(is_ambiguous)) {
+            let message = format!(
+                "the resets of {}, {resets:?}, have the ambiguous unit M; expected m for minutes, or monthly or yearly",
+                allotment.parameter
+            );
+            return Err(SettingError::new(spec, "groups", message));
+        }
+    }
+    Ok(())
+}
+
 /// Returns the index of each stage that has stored state, with its history after the `previous` manifest.
 pub(super) fn list_histories(
     mesh: &Mesh,
@@ -50,6 +65,7 @@ pub(super) fn list_histories(
             ));
         }
         check_sources(mesh, stages, index)?;
+        check_resets(mesh.get_manifest(), spec)?;
         if let Some(Setting::List(names)) = spec.settings.get(StageSpec::PREVIOUS_KEY)
             && names.len() > workflow.list_previous_indexes(spec).len()
         {

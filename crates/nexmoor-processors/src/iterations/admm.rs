@@ -4,28 +4,37 @@
 //! converges from any auxiliary vectors, so a loss or a restart breaks no invariant.
 
 use alloc::collections::BTreeMap;
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
 use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::{
-    Algorithm, Candidate, Context, Device, Inbox, Processor, Progress, Residual, Scope, SettingError,
-    Settings, StageError,
+    Algorithm, Candidate, Context, Device, Factory, Inbox, Processor, Progress, Residual, Scope,
+    SettingError, Settings, StageError,
 };
 use nexmoor_core::{Mesh, NodeId};
 
 use super::regression::{Cost, Regression};
 use super::{add_scaled, compute_distance, scale_vector};
 
-pub(super) fn build_admm(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
-    let mut settings = Settings::new(mesh, spec);
-    let problem = Regression::from_settings(&mut settings)?;
-    // The best penalty grows slowly with the mesh; see journal/decisions/neighbor-iterations.md.
-    let default_penalty = 0.15 * libm::cbrt(mesh.get_node_count() as f64) * problem.get_curvature_limit();
-    let penalty = settings.get_positive_number("penalty")?.unwrap_or(default_penalty);
-    let relaxation = settings.get_number_in("relaxation", 0.01..=0.99)?.unwrap_or(0.9);
-    Admm { problem, penalty, relaxation }.into_algorithm(settings)
+pub(super) struct AdmmFactory;
+
+impl Factory for AdmmFactory {
+    fn prepare(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
+        Regression::check_default_tuning(mesh, spec, "penalty").map(|()| Vec::new())
+    }
+
+    fn build(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
+        let mut settings = Settings::new(mesh, spec);
+        let problem = Regression::from_settings(&mut settings)?;
+        // The best penalty grows slowly with the mesh; see journal/decisions/neighbor-iterations.md.
+        let default_penalty = 0.15 * libm::cbrt(mesh.get_node_count() as f64) * problem.get_curvature_limit();
+        let penalty = settings.get_positive_number("penalty")?.unwrap_or(default_penalty);
+        let relaxation = settings.get_number_in("relaxation", 0.01..=0.99)?.unwrap_or(0.9);
+        Admm { problem, penalty, relaxation }.into_algorithm(settings)
+    }
 }
 
 struct Admm {

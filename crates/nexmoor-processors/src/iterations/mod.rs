@@ -23,7 +23,7 @@ use crate::samples::check_element_count;
 const MAX_DIMENSION: usize = 32;
 
 pub(crate) fn register(registry: &mut Registry) {
-    registry.register("admm", admm::build_admm);
+    registry.register("admm", admm::AdmmFactory);
     registry.register("gradient_tracking", tracking::TrackingFactory);
     registry.register("cola", cola::build_cola);
     registry.register("power_method", power::build_power_method);

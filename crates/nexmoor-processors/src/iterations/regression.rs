@@ -3,9 +3,12 @@
 //!
 //! The mean cost is `ridge`-strongly convex, so |x - optimum| <= |mean gradient at x| / ridge for any x.
 
+use alloc::format;
 use alloc::vec;
 use alloc::vec::Vec;
 
+use nexmoor_core::Mesh;
+use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::{Candidate, Context, Member, Residual, SettingError, Settings, StageError};
 
 use super::{
@@ -147,6 +150,20 @@ impl Regression {
             loss => loss,
         };
         Ok(Self { samples, loss, ridge })
+    }
+
+    /// Refuses a stage that leaves `tuning_key` to a default which does not exist, since [`Self::get_curvature_limit`] is
+    /// infinite. Only the planner calls it, so that a stored manifest with such a stage still runs its other stages.
+    pub fn check_default_tuning(mesh: &Mesh, spec: &StageSpec, tuning_key: &str) -> Result<(), SettingError> {
+        let problem = Self::from_settings(&mut Settings::new(mesh, spec))?;
+        if spec.settings.contains_key(tuning_key) || problem.get_curvature_limit().is_finite() {
+            return Ok(());
+        }
+        let message = format!(
+            "the default {tuning_key} follows from the limits of features and weight, which are not finite; give each input \
+             that they read a minimum and a maximum, or set {tuning_key}"
+        );
+        Err(SettingError::new(spec, "features", message))
     }
 
     pub fn get_dimension(&self) -> usize {

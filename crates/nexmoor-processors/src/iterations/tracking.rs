@@ -72,6 +72,7 @@ impl TrackingFactory {
 
 impl Factory for TrackingFactory {
     fn prepare(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
+        Regression::check_default_tuning(mesh, spec, "step_size")?;
         if Settings::new(mesh, spec).get_choice("method", &METHODS)? == Some(Method::GradientDescent) {
             let warning = "warning: gradient_descent is biased, so it cannot settle unless all devices have the \
                            same optimum; use method = \"sonata\" or processor = \"admm\"";

@@ -82,6 +82,12 @@ pub(super) fn read_constant(
                 .into(),
         ));
     }
+    if !is_transient && header.has_column(TRANSIENT_COLUMNS[1]) {
+        return Err(header.build_error(
+            "the column initial_head_m needs a column storage_m2, in square meters; rename that column, or remove \
+             initial_head_m for a steady aquifer".into(),
+        ));
+    }
     drop(header);
     let table = match is_by_row {
         true => read_table(if has_names { &keys } else { &keys[1..] })?,
