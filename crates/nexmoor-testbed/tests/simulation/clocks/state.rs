@@ -374,6 +374,13 @@ fn a_partial_share_defers_the_pumping_of_its_cycle() {
     assert_eq!(run.run_cycles(1)[1], Some(Reason::WaitingForUpstream));
     run.simulation.submit_parameter(NodeId(0), "allotment", 1.1 * ALLOTMENT).unwrap();
     assert_eq!(run.run_cycles(2), SETTLED);
+    for _ in 0..2 {
+        run.simulation.submit_parameter(NodeId(0), "allotment", run.usage + 1.1e-6).unwrap();
+        let reasons = [(); 2].map(|()| run.run_cycles(1)[0]);
+        assert_eq!(reasons, [Some(Reason::NotConverged), Some(Reason::StatePending)]);
+    }
+    run.simulation.submit_parameter(NodeId(0), "allotment", run.usage + 20.0).unwrap();
+    assert_eq!(run.run_cycles(2), SETTLED);
 }
 
 #[test]
