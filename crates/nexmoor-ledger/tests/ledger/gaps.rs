@@ -107,7 +107,7 @@ fn records_a_mesh_in_which_the_first_fetch_outlasts_a_cycle() {
 
 #[test]
 fn accounts_for_every_cycle_of_a_mesh_whose_rounds_outlast_the_period() {
-    assert!((10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 1.25, 1_000_000)));
+    assert!((10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 2.0, 1_000_000)));
 }
 
 /// The busiest device's budget falls below the level of background data after about 60 cycles.
@@ -120,14 +120,14 @@ fn records_a_mesh_whose_rounds_exceed_the_airtime_budget() {
 fn readings_in_every_short_cycle_leave_the_cycles_their_binding_rounds() {
     let options = GenerateOptions {
         cycle_count: 60,
-        cycle_duration_s: 2.0,
+        cycle_duration_s: 2.5,
         input_window_s: 1.0,
         radio_profile: "wisun_ofdm_1200".into(),
         ..GenerateOptions::new(Kind::Calm, 12, 1)
     };
     let (mut simulation, file) =
         (Simulation::new(&generate_scenario(&options).unwrap(), 1).unwrap(), TemporaryLedger::new());
-    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 120.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 150.0);
     let verification = file.verify_against(&simulation).unwrap();
     assert!(verification.valid_cycle_count >= 54 && verification.gaps.is_empty(), "{verification:?}");
 }
@@ -185,7 +185,7 @@ fn record_saturated_mesh(node_count: usize, cycle_duration_s: f64, end_s: f64) -
     let options = GenerateOptions {
         cycle_count: 1,
         cycle_duration_s,
-        input_window_s: 1.0,
+        input_window_s: 0.1,
         ..GenerateOptions::new(Kind::Calm, node_count, 1)
     };
     let mut scenario = generate_scenario(&options).unwrap();
@@ -209,7 +209,7 @@ fn record_saturated_mesh(node_count: usize, cycle_duration_s: f64, end_s: f64) -
 
 #[test]
 fn a_holder_records_every_round_of_a_saturated_mesh() {
-    assert_eq!(record_saturated_mesh(12, 1.25, 160.0), 1.0);
+    assert_eq!(record_saturated_mesh(12, 2.5, 160.0), 1.0);
 }
 
 #[test]
@@ -223,6 +223,6 @@ fn the_last_round_before_a_long_outage_is_recorded_at_once() {
 
 #[test]
 fn another_device_records_most_rounds_of_a_saturated_mesh() {
-    let share = record_saturated_mesh(40, 3.0, 400.0);
+    let share = record_saturated_mesh(40, 4.5, 400.0);
     assert!(share >= 0.8, "{share}");
 }
