@@ -183,7 +183,7 @@ impl<'a> Span<'a> {
         cycles: &Range<u64>,
     ) -> Result<Option<[Arc<Mesh>; 2]>, LedgerError> {
         let [Some(previous), Some(next)] = self.neighbors else { return Ok(None) };
-        if ledger.list_report_ids(cycles.clone())?.is_empty() {
+        if !ledger.has_reports(cycles)? {
             return Ok(None);
         }
         Ok(Some([

@@ -69,7 +69,7 @@ impl ReportRecorder {
             // The start of the fetch decides which reports it never lists.
             let Some(Ok(start_s)) = ledger.as_ref().map(Ledger::find_fetch_start) else { return Ok(()) };
             let mut fetch = ReportFetch::new(start_s.unwrap_or(now_s) - START_PERIOD_COUNT * period_s);
-            let ids = ledger.iter().flat_map(|ledger| ledger.list_report_ids(first_cycle..u64::MAX));
+            let ids = ledger.iter().flat_map(|ledger| ledger.list_format1_ids(first_cycle..u64::MAX));
             ids.flatten().for_each(|id| _ = fetch.mark_known(id));
             self.fetch = Some(fetch);
         }

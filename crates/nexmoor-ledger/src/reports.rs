@@ -262,8 +262,17 @@ impl Ledger {
         Ok(self.connection.query_row(&query, [cycle; 2], |row| row.get(0))?)
     }
 
+    /// Returns whether some report is about one of `cycles`.
+    pub(crate) fn has_reports(&self, cycles: &Range<u64>) -> Result<bool, LedgerError> {
+        if !self.has_report_tables || cycles.is_empty() {
+            return Ok(false);
+        }
+        let bounds = [cycles.start, cycles.end - 1].map(|cycle| cycle.min(MAX_CYCLE));
+        Ok(self.connection.prepare(&build_number_query())?.exists(bounds)?)
+    }
+
     /// Returns the ids of the reports of `format1` about `cycles`, oldest first.
-    pub(crate) fn list_report_ids(&self, cycles: Range<u64>) -> Result<Vec<ReportId>, LedgerError> {
+    pub(crate) fn list_format1_ids(&self, cycles: Range<u64>) -> Result<Vec<ReportId>, LedgerError> {
         if !self.has_report_tables || cycles.is_empty() {
             return Ok(Vec::new());
         }
