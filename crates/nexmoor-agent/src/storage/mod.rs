@@ -1,7 +1,7 @@
 //! The data directory: an exclusive lock and two slot files to which each write goes, one after the other.
 //!
 //! A slot is written only while the other holds a durable state, so a torn or failed write cannot lose it. A write
-//! ends after both, so neither can the loss of a slot. Each slot holds two copies, so a bad block in addition to one of
+//! succeeds only after both, so neither can the loss of a slot. Each slot holds two copies, so a bad block in addition to one of
 //! these faults loses nothing, and neither do any three bad blocks.
 //! journal/decisions/storage.md compares the alternatives.
 
@@ -63,7 +63,7 @@ pub(crate) struct Store {
     /// Holds the lock. Slots are opened relative to it, so a write fails if the directory was removed.
     directory: File,
     sequence: u64,
-    /// The latest write that has succeeded.
+    /// The latest write that has reached a slot.
     durable: Version,
     /// `None` for a slot that the next write replaces whole, as after the start or a failure.
     ends: [Option<SlotEnd>; 2],
@@ -75,6 +75,8 @@ pub(crate) struct Store {
     repairs: Vec<(usize, Vec<u8>)>,
     /// Whether `next_slot` may hold the state of a failed write.
     may_hold_refused_state: bool,
+    /// Whether the latest write has failed at its second slot.
+    lacks_second_copy: bool,
     is_directory_synced: bool,
 }
 
@@ -112,6 +114,7 @@ impl Store {
             missing_end_offset: None,
             repairs: Vec::new(),
             may_hold_refused_state: false,
+            lacks_second_copy: false,
             is_directory_synced: false,
         };
         let read_slot =
@@ -159,8 +162,10 @@ impl Store {
         read_pages(file_bytes, |page, offset| file.read_exact_at(page, offset)).map(Some)
     }
 
-    /// Durably replaces the state. After an error, the previous state stays and the call may be repeated.
+    /// Durably replaces the state. After an error the call may be repeated, and the previous state stays unless
+    /// [`Self::may_restore_refused_state`] holds.
     pub fn write_state(&mut self, state: &[u8]) -> io::Result<()> {
+        self.lacks_second_copy = false;
         if state.len() > MAX_STATE_BYTES {
             let message = format!("the state has {} bytes; the limit is {MAX_STATE_BYTES}", state.len());
             return Err(io::Error::other(message));
@@ -177,15 +182,16 @@ impl Store {
         let entry = encode_entry(state, &self.durable.state, self.sequence, self.durable.sequence);
         self.write_slot(self.next_slot, state, &entry)?;
         self.next_slot = 1 - self.next_slot;
-        // The state is already durable, so a failure of its second copy does not fail the write.
-        let has_second_copy = self.write_slot(self.next_slot, state, &entry).is_ok();
-        (self.durable, self.may_hold_refused_state) =
-            (Version { sequence: self.sequence, state: state.into() }, false);
-        // Otherwise bad blocks in the only slot with this state look like a torn write, and the other slot yields the previous state.
-        if let Some(end) = self.ends[1 - self.next_slot].take_if(|_| !has_second_copy) {
-            let _ = self.confirm_durable_state(end.offset);
-        }
-        Ok(())
+        let result = self.write_slot(self.next_slot, state, &entry);
+        // A failure may have torn the second slot, so the first one keeps the state.
+        self.durable = Version { sequence: self.sequence, state: state.into() };
+        (self.may_hold_refused_state, self.lacks_second_copy) = (false, result.is_err());
+        result
+    }
+
+    /// Returns whether a restart may read the state of the latest write, which has failed.
+    fn may_restore_refused_state(&self) -> bool {
+        self.may_hold_refused_state || self.lacks_second_copy
     }
 
     /// Writes a filler at `end_offset` of the slot with the durable state, so that this slot alone proves that state.

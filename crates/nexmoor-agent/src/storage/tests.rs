@@ -330,8 +330,8 @@ fn a_slot_whose_write_has_failed_is_overwritten_first() {
     let failing_path = directory.path().join("state.0");
     fs::remove_file(&failing_path).unwrap();
     fs::create_dir(&failing_path).unwrap();
-    store.write_state(b"fourth").unwrap();
-    assert!(store.write_state(b"refused").is_err());
+    assert!(store.write_state(b"fourth").is_err() && store.may_restore_refused_state());
+    assert!(store.write_state(b"refused").is_err() && !store.may_restore_refused_state());
     drop(store);
     fs::remove_dir(&failing_path).unwrap();
     assert_eq!(read_recovery(&directory).state.as_deref(), Some(&b"fourth"[..]));
@@ -406,20 +406,22 @@ fn power_losses_in_two_successive_boots_lose_no_state() {
 }
 
 #[test]
-fn bad_blocks_after_a_failed_second_copy_never_give_the_previous_state() {
+fn a_write_succeeds_only_if_it_survives_the_loss_of_either_slot() {
     let directory = create_written_directory();
     let (mut store, _) = Store::open(directory.path()).unwrap();
     store.write_state(b"fourth").unwrap();
     let first_slot = store.next_slot;
-    write_with_failing_slot(&mut store, &directory, 1 - first_slot, b"fifth").unwrap();
-    let mut contents = read_slots(&directory);
-    assert_eq!(recover_state(&contents).as_deref(), Some(&b"fifth"[..]));
-    contents[first_slot][PAIR_BYTES] ^= 1;
-    assert_eq!(recover_state(&contents).as_deref(), Some(&b"fifth"[..]));
-    contents[first_slot][PAIR_BYTES + PAGE_BYTES] ^= 1;
-    assert_eq!(recover_state(&contents), None);
+    let result = write_with_failing_slot(&mut store, &directory, 1 - first_slot, b"fifth");
+    let recover_without_slot = |slot: usize| {
+        let mut contents = read_slots(&directory);
+        contents[slot].clear();
+        recover_state(&contents).unwrap()
+    };
+    assert_eq!([first_slot, 1 - first_slot].map(recover_without_slot), [&b"fourth"[..], b"fifth"]);
+    assert!(result.is_err() && store.may_restore_refused_state(), "a state with one copy was confirmed");
     store.write_state(b"sixth").unwrap();
-    assert_eq!(recover_state(&read_slots(&directory)).as_deref(), Some(&b"sixth"[..]));
+    assert_eq!([0, 1].map(recover_without_slot), [b"sixth"; 2]);
+    assert!(!store.may_restore_refused_state());
 }
 
 #[test]

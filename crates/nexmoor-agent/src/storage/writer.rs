@@ -13,7 +13,7 @@ use super::Store;
 pub(crate) struct WriteResult {
     pub result: io::Result<()>,
     pub duration: Duration,
-    /// Whether a restart may read the state of a failed write, since its erasure has failed too.
+    /// Whether a restart may read the state of a failed write, since only one slot has failed, or its erasure too.
     pub may_hold_refused_state: bool,
 }
 
@@ -32,7 +32,7 @@ impl Writer {
             while let Some(state) = state_receiver.blocking_recv() {
                 let start = Instant::now();
                 let (result, may_hold_refused_state) =
-                    (store.write_state(&state), store.may_hold_refused_state);
+                    (store.write_state(&state), store.may_restore_refused_state());
                 let _ = result_sender.send(WriteResult {
                     result,
                     duration: start.elapsed(),
