@@ -65,8 +65,6 @@ pub(crate) struct Driver {
     pub agent: Agent,
     pub links: UdpLinks,
     pub storage: StorageReport,
-    /// [`WriteResult::may_hold_refused_state`] of the latest write.
-    pub may_hold_refused_state: bool,
     pub counters: Counters,
     pub submissions: Submissions,
     /// By stage index: the latest round in which the current answer was settled.
@@ -98,7 +96,6 @@ impl Driver {
             agent,
             links,
             storage: StorageReport::default(),
-            may_hold_refused_state: false,
             counters: Counters::default(),
             tag_watchers: TagWatchers::default(),
             fleet,
@@ -314,12 +311,10 @@ impl Driver {
     /// Writes a `state` that the state machine has returned.
     pub fn start_write(&mut self, state: Vec<u8>) {
         if self.hooks.has_failing_writes() {
-            let (result, may_hold_refused_state) =
-                (Err(std::io::ErrorKind::StorageFull.into()), self.may_hold_refused_state);
             self.handle_write_result(WriteResult {
-                result,
+                result: Err(std::io::ErrorKind::StorageFull.into()),
                 duration: Duration::ZERO,
-                may_hold_refused_state,
+                may_hold_refused_state: false,
             });
         } else {
             self.writer.start_write(state);
@@ -327,7 +322,7 @@ impl Driver {
     }
 
     fn handle_write_result(&mut self, WriteResult { result, duration, may_hold_refused_state }: WriteResult) {
-        self.may_hold_refused_state = may_hold_refused_state;
+        self.submissions.may_hold_refused_state = may_hold_refused_state;
         self.counters.writes += 1;
         self.counters.failed_writes += u64::from(result.is_err());
         self.counters.write_time += duration;

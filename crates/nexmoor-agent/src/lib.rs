@@ -5,6 +5,7 @@
 
 mod api;
 mod archive_files;
+mod arrival;
 mod client;
 mod client_commands;
 mod client_socket;
@@ -28,6 +29,7 @@ mod submissions;
 mod tag_watchers;
 pub mod types;
 mod udp;
+mod uptime;
 mod verifier;
 
 pub use nexmoor_core::archive::PartStatus;

@@ -17,6 +17,15 @@ impl Instant {
     }
 }
 
+/// A reading of the operating system's monotonic clock, which runs on while the agent restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Uptime {
+    /// Differs for each start of the system. Only readings with the same id can be compared.
+    pub clock_id: [u8; 8],
+    /// The time since the clock's origin.
+    pub elapsed: Duration,
+}
+
 impl Add<Duration> for Instant {
     type Output = Self;
 

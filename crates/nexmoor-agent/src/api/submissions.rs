@@ -3,15 +3,15 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use nexmoor_core::Mesh;
 use nexmoor_core::agent::{Receipt, Ticket};
 use nexmoor_core::command::{OperatorCommand, format_key};
 use nexmoor_core::crypto::SoftwareVerifier;
-use nexmoor_core::input::InputError;
+use nexmoor_core::input::{InputError, validate_input};
 use nexmoor_core::manifest::InputField;
 use serde_json::{Map, Value};
 use tokio::time::Instant;
@@ -19,8 +19,10 @@ use utoipa_axum::routes;
 
 use super::extract::{JsonBody, compute_deadline};
 use super::{ApiError, Routes};
+use crate::arrival::Arrival;
 use crate::driver::Driver;
 use crate::handle::{AgentHandle, Stopping};
+use crate::submissions::WriteOutcome;
 use crate::types::{
     ErrorReport, ParameterRequest, SubmissionOptions, SubmissionReceipt, SubmissionReport, SuspensionRequest,
 };
@@ -62,13 +64,16 @@ pub(super) fn build_routes() -> Routes {
     params(SubmissionOptions), responses(Responses))]
 async fn submit_input(
     State(handle): State<AgentHandle>,
+    Extension(arrival): Extension<Arrival>,
     options: Options,
     body: Result<JsonBody<Map<String, Value>>, ApiError>,
 ) -> Reply {
     wait_for_receipt(handle, options, None, move |driver| {
         let result = body.and_then(|JsonBody(input)| {
             let values = order_input_values(&driver.get_mesh().get_manifest().workflow.inputs, &input)?;
-            Ok(driver.agent.submit_input(driver.get_now(), &values)?)
+            validate_input(driver.get_mesh(), driver.agent.get_node(), &values)?;
+            let now = driver.get_now();
+            Ok(driver.submissions.order_input(arrival, || driver.agent.submit_input(now, &values))?)
         });
         driver.submissions.record_input(result.as_ref().err().map(|error| error.get_report().error.as_str()));
         result
@@ -78,10 +83,15 @@ async fn submit_input(
 
 /// Withdraw this device's input, so that the device does not contribute until its next one.
 #[utoipa::path(delete, path = "/v1/input", params(SubmissionOptions), responses(Responses))]
-async fn delete_input(State(handle): State<AgentHandle>, options: Options) -> Reply {
-    wait_for_receipt(handle, options, None, |driver| {
+async fn delete_input(
+    State(handle): State<AgentHandle>,
+    Extension(arrival): Extension<Arrival>,
+    options: Options,
+) -> Reply {
+    wait_for_receipt(handle, options, None, move |driver| {
         driver.submissions.is_input_superseded = false;
-        Ok(driver.agent.delete_input(driver.get_now()))
+        let now = driver.get_now();
+        driver.submissions.order_input(arrival, || Ok(driver.agent.delete_input(now)))
     })
     .await
 }
@@ -157,12 +167,13 @@ async fn wait_for_receipt(
     let (mut receipts, default_timeout, is_command, needs_decision) =
         handle.call_driver(start_submission).await??;
     let deadline = deadline.unwrap_or(start + default_timeout.min(MAX_DEFAULT_TIMEOUT));
-    let Ok(is_stored) = tokio::time::timeout(WRITE_TIMEOUT, receipts.is_stored).await else {
+    let Ok(write) = tokio::time::timeout(WRITE_TIMEOUT, receipts.write).await else {
         let message =
             format!("the write did not finish within {WRITE_TIMEOUT:?}; the value may still be stored");
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_timeout", message));
     };
-    let receipt = match is_stored.map_err(|_| Stopping)? {
+    let write = write.map_err(|_| Stopping)?;
+    let receipt = match write == WriteOutcome::Stored {
         false => Receipt::WriteFailed,
         // An expired timer would still wait for the runtime's next tick.
         true if deadline <= Instant::now() => receipts.decision.try_recv().unwrap_or(Receipt::Stored),
@@ -208,13 +219,11 @@ async fn wait_for_receipt(
             return Err(ApiError::new(StatusCode::CONFLICT, "stale_version", message).with_field(name));
         }
         Receipt::WriteFailed => {
-            let read_error =
-                |driver: &mut Driver| (driver.storage.write_error.clone(), driver.may_hold_refused_state);
-            let (cause, may_be_stored) = handle.call_driver(read_error).await?;
+            let cause = handle.call_driver(|driver| driver.storage.write_error.clone()).await?;
             let cause = cause.as_deref().unwrap_or("transient error");
-            if may_be_stored {
+            if write == WriteOutcome::Uncertain {
                 let message = format!(
-                    "the write and its erasure have failed ({cause}); the value may count after a restart"
+                    "the write has failed and could not be undone ({cause}); the value may count after a restart"
                 );
                 return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_uncertain", message));
             }

@@ -37,6 +37,38 @@ async fn an_abandoned_submission_does_not_replace_a_later_one() {
     }
 }
 
+#[tokio::test]
+async fn a_submission_on_an_open_connection_does_not_replace_one_that_arrived_later() {
+    let mesh = TestMesh::new(1);
+    let agent = mesh.start_agent(0);
+    for _ in 0..5 {
+        let mut established = agent.send_text("");
+        agent.client.get_status().await.unwrap();
+        agent.send_signal(Signal::STOP);
+        std::thread::sleep(Duration::from_millis(20));
+        let earlier = agent.send_text(&format_submission(0.75));
+        std::thread::sleep(Duration::from_millis(20));
+        established.write_all(format_submission(0.25).as_bytes()).unwrap();
+        agent.send_signal(Signal::CONT);
+        assert_eq!([established, earlier].map(|stream| read_response(stream).status), [200; 2]);
+        assert_eq!(agent.client.get_status().await.unwrap().input.unwrap()["moisture"], 0.25);
+    }
+}
+
+#[tokio::test]
+async fn a_submission_with_a_late_body_does_not_replace_an_acknowledged_one() {
+    let mesh = TestMesh::new(1);
+    let agent = mesh.start_agent(0);
+    let request = format_submission(0.75).replace("Host:", "Expect: 100-continue\r\nHost:");
+    let (head, body) = request.split_at(request.find('{').unwrap());
+    let mut earlier = agent.send_text(head);
+    earlier.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+    assert_eq!(read_response(agent.send_text(&format_submission(0.25))).status, 200);
+    earlier.write_all(body.as_bytes()).unwrap();
+    assert_eq!(read_response(earlier).status, 200);
+    assert_eq!(agent.client.get_status().await.unwrap().input.unwrap()["moisture"], 0.25);
+}
+
 #[test]
 #[should_panic(expected = "a half-closed connection got no reply")]
 fn known_issue_a_client_that_half_closes_gets_no_reply() {

@@ -24,6 +24,7 @@ use tokio::time::Instant;
 
 use self::stream::MonitoredStream;
 use super::ApiError;
+use crate::arrival::{Arrival, enable_timestamps};
 use crate::client_socket::{CURRENT_CLIENT, ClientMonitor, ClientSocket};
 use crate::handle::AgentHandle;
 
@@ -44,6 +45,8 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.set_send_buffer_size(BUFFER_BYTES as u32)?;
+    // Without timestamps, requests are ordered by the time of their read.
+    let _ = enable_timestamps(&socket);
     socket.bind(address)?;
     socket.listen(MAX_CONNECTION_COUNT as u32)
 }
@@ -126,9 +129,13 @@ async fn serve_connection(
     mut handle: AgentHandle,
 ) {
     let _ = socket.lock_stream().set_nodelay(true);
-    let (stream, router) =
-        (MonitoredStream { socket, stall_time: stall_time.clone() }, TowerToHyperService::new(router));
-    let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
+    let (arrival, latest_arrival) = watch::channel(Arrival::new(None));
+    let (stream, router) = (
+        MonitoredStream { socket, stall_time: stall_time.clone(), arrival },
+        TowerToHyperService::new(router),
+    );
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(*latest_arrival.borrow());
         stall_time.send_replace(None);
         let is_admitted = !is_reserve || RESERVE_PATHS.contains(&request.uri().path());
         let response = is_admitted.then(|| router.call(request));

@@ -1,19 +1,22 @@
-//! A TCP stream that reports since when it has been waiting for its client to read.
+//! A TCP stream that reports when its bytes have arrived, and since when it has been waiting for its client to read.
 
 use std::io;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::arrival::{Arrival, receive_bytes};
 use crate::client_socket::ClientSocket;
 
 pub(super) struct MonitoredStream {
     pub socket: ClientSocket,
     /// When the pending write first found the send buffer full. Any progress clears it.
     pub stall_time: watch::Sender<Option<Instant>>,
+    /// The arrival of the latest bytes that were read.
+    pub arrival: watch::Sender<Arrival>,
 }
 
 impl AsyncRead for MonitoredStream {
@@ -22,7 +25,20 @@ impl AsyncRead for MonitoredStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.socket.lock_stream()).poll_read(context, buffer)
+        let stream = self.socket.lock_stream();
+        loop {
+            ready!(stream.poll_read_ready(context))?;
+            match stream.try_io(Interest::READABLE, || receive_bytes(&*stream, buffer.initialize_unfilled()))
+            {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => {
+                    let (byte_count, arrival) = result?;
+                    buffer.advance(byte_count);
+                    self.arrival.send_replace(arrival);
+                    return Poll::Ready(Ok(()));
+                }
+            }
+        }
     }
 }
 
