@@ -171,6 +171,9 @@ impl AgentServer {
         let archive_writer = ArchiveWriter::spawn(options.data_directory, fleet.get_recovery_key())?;
         let mut driver =
             Driver::new(agent, fleet, links, (writer, archive_writer, releases), Box::new(hooks));
+        if let Some(uptime) = crate::uptime::read_uptime() {
+            driver.agent.set_uptime(driver.get_now(), uptime);
+        }
         driver.start_write(initial_state);
         if let Some(damage) = recovery.damage.or(manifest_damage) {
             driver.report_damage(damage);

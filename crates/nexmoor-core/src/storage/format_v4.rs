@@ -169,10 +169,8 @@ fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> fo
     let Ancestry { confirmed_round, boots, .. } = device.ancestry;
     let input = input.map(convert_input);
     let date = earliest_date_s.map(|time_s| wire::LogTime { round: Round(0), time_s });
-    let dates = crate::log::StoredDates {
-        input: input.as_ref().map(|input| input.id).zip(date),
-        ..Default::default()
-    };
+    let dates =
+        format_v5::Dates { input: input.as_ref().map(|input| input.id).zip(date), ..Default::default() };
     format_v5::Device {
         owner: device.owner,
         input_fields: device.input_fields,

@@ -20,7 +20,13 @@ use crate::crypto::{AggregationKey, PublicKey};
 use crate::founding::LogIdentity;
 use crate::log::StoredDates;
 use crate::table::TableStore;
-use crate::wire::{Ancestry, Ballot, Certificate, Input};
+use crate::wire::{Ancestry, Ballot, Certificate, Input, LogTime, RecordVersion};
+
+#[derive(Default, Deserialize)]
+pub(super) struct Dates {
+    pub log_time: LogTime,
+    pub input: Option<(RecordVersion, LogTime)>,
+}
 
 #[derive(Deserialize)]
 pub(super) struct Device {
@@ -28,7 +34,7 @@ pub(super) struct Device {
     pub input_fields: Vec<String>,
     pub input: Option<Input>,
     pub original_input: Option<OriginalInput>,
-    pub dates: StoredDates,
+    pub dates: Dates,
     pub ancestry: Ancestry,
     pub accounts: crate::delivery::format1::Accounts,
     pub commands: CommandStore,
@@ -63,7 +69,7 @@ fn convert_device(device: Device) -> DeviceState {
         input_fields: device.input_fields,
         input: device.input,
         original_input: device.original_input,
-        dates: device.dates,
+        dates: StoredDates { log_time: device.dates.log_time, input: device.dates.input, input_uptime: None },
         sensor_means: Default::default(),
         ancestry: device.ancestry,
         accounts: device.accounts.into(),

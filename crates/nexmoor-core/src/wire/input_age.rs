@@ -16,7 +16,7 @@ pub struct LogTime {
 /// With a `max_input_age`: the evidence from which a site dates the input of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum InputAge {
-    /// The input was submitted in the process that has signed the record.
+    /// The system that has signed the record has run since the submission.
     Measured {
         /// The seconds on the monotonic clock from the submission to the signature.
         age_s: u64,
@@ -25,6 +25,6 @@ pub enum InputAge {
         /// Whether a poll has confirmed the mesh time of the signature.
         is_time_checked: bool,
     },
-    /// The input is of an earlier boot, and was submitted at this time or later.
+    /// The system has restarted since the submission. The input was submitted at this time or later.
     Stored(LogTime),
 }

@@ -50,6 +50,15 @@ async fn an_input_stops_counting_after_max_input_age() {
 }
 
 #[tokio::test]
+async fn an_input_from_before_any_round_counts_after_a_restart_of_its_agent() {
+    let mesh = TestMesh::with_settings(3, &[("max_input_age", "1h")]);
+    mesh.start_agent(0).store_moisture(0.25);
+    let agents = mesh.start_agents();
+    agents[1].submit_moisture(0.75).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.5, 2);
+}
+
+#[tokio::test]
 async fn a_narrowed_input_needs_an_option_and_is_listed_as_dropped() {
     let mesh = TestMesh::new(3);
     let agents = mesh.install_devices();
