@@ -11,8 +11,9 @@ use crate::NodeId;
 use crate::crypto::Digest;
 use crate::wire::{Input, RecordVersion, RoundHeader, decode_integers, encode_integers};
 
-/// The number of values of a short tag's hash. With two bits of the sequence, and 0 for a long tag, a code has 12 bits.
-const SHORT_HASH_COUNT: u64 = 1023;
+/// The number of values of a short tag's hash. With two bits of the sequence, and 0 for a long tag, a code has 32 bits.
+/// Only the hash exposes another input that corrupt firmware has signed under a version that the device remembers.
+const SHORT_HASH_COUNT: u64 = (1 << 30) - 1;
 
 /// An entry as its device has signed it.
 #[derive(Clone, Copy)]
@@ -123,9 +124,9 @@ mod tests {
     }
 
     #[test]
-    fn a_short_tag_takes_12_bits_and_a_long_one_48_more() {
+    fn a_short_tag_takes_32_bits_and_a_long_one_48_more() {
         let header = RoundHeader::default();
-        for (long_count, max_byte_count) in [(0, 96), (3, 114), (60, 365)] {
+        for (long_count, max_byte_count) in [(0, 248), (3, 264), (60, 365)] {
             let tags = Vec::from_iter((0..60).map(|node| match node * 7 % 60 < long_count {
                 true => create_entry(node, node, None).compute_long_tag(&header, false),
                 false => create_entry(node, node, None).compute_short_tag(&header, false).unwrap(),
@@ -144,6 +145,22 @@ mod tests {
             let matches =
                 [0, 1, 2, 3].map(|age| create_entry(0, sequence - age, None).match_tag(&header, tag));
             assert_eq!(matches, [Some(false), None, None, None]);
+        }
+    }
+
+    #[test]
+    fn the_short_tag_of_a_false_input_never_matches_the_true_one() {
+        let header = RoundHeader::default();
+        let create_input =
+            |value| Input { id: RecordVersion::default(), reading: Reading::new(Some([value].into()), 0) };
+        let (true_input, false_input) = (create_input(0.25), create_input(0.75));
+        for sequence in 0..20_000 {
+            let tag = create_entry(0, sequence, Some(&false_input)).compute_short_tag(&header, true).unwrap();
+            assert_eq!(
+                create_entry(0, sequence, Some(&true_input)).match_tag(&header, tag),
+                None,
+                "{sequence}"
+            );
         }
     }
 

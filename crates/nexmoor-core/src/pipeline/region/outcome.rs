@@ -20,7 +20,7 @@ use crate::wire::{
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
 /// A larger part is split. See `journal/decisions/outcomes.md` for the measurements.
-const MAX_PART_BYTES: usize = 600;
+const MAX_PART_BYTES: usize = 755;
 /// A zone with more devices is split before its part is built.
 const MAX_PART_NODE_COUNT: usize = 100;
 /// A device that has signed this many records in one round may have forgotten some, and then needs a long tag.
