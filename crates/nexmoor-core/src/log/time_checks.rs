@@ -19,6 +19,11 @@ fn get_signing_tolerance_s(runtime: &Runtime) -> u64 {
     (get_error_limit(runtime).min(runtime.environment.timing.get_round_timeout()) * 2).as_secs()
 }
 
+/// Returns the largest difference between two mesh times that starts no poll.
+fn get_clock_tolerance(runtime: &Runtime) -> Duration {
+    runtime.environment.timing.get_timeout(0) * 3
+}
+
 fn get_time_error_s(runtime: &Runtime, time_s: u64) -> u64 {
     runtime.environment.get_mesh_time().as_secs().abs_diff(time_s)
 }
@@ -61,8 +66,12 @@ pub(crate) fn is_recent(runtime: &Runtime, read_s: u64, tolerance: u32) -> bool 
 }
 
 /// Returns whether a summary may still be signed with the time `read_s`, which answers state as that of their inputs.
+/// A delayed request explains a time that has passed, but only the difference of two clocks explains one that is ahead.
 pub(super) fn is_summary_signable(runtime: &Runtime, read_s: u64) -> bool {
-    is_recent(runtime, read_s, 2) && get_time_error_s(runtime, read_s) <= get_signing_tolerance_s(runtime)
+    let latest_time = runtime.environment.get_mesh_time() + get_clock_tolerance(runtime);
+    read_s <= latest_time.as_secs()
+        && is_recent(runtime, read_s, 2)
+        && get_time_error_s(runtime, read_s) <= get_signing_tolerance_s(runtime)
 }
 
 /// Returns whether a batch that has closed at `closed_ms` may still be signed. Its time matters only if it dates inputs.

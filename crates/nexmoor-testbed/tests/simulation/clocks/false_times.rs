@@ -39,7 +39,7 @@ fn a_site_signs_no_summary_with_a_false_time() {
     let latest = items.lock().unwrap().iter().rev().find_map(find_summary).unwrap();
     let (region, round) = (latest.region, latest.round.get_next());
     let query = SummaryQuery { round, full_poll_round: latest.full_poll_round, ..SummaryQuery::default() };
-    for (offset_s, is_signed) in [(0, true), (100, false), (-100, false)] {
+    for (offset_s, is_signed) in [(0, true), (100, false), (-100, false), (9, false), (-9, true)] {
         let read_s = simulation.get_unix_time().as_secs().saturating_add_signed(offset_s);
         let summary = Summary { round, batch: None, record_count: 0, read_s, ..latest.clone() };
         let statement = summary.get_digest(simulation.get_mesh());

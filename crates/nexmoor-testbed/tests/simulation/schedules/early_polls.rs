@@ -108,3 +108,49 @@ fn a_clock_that_is_behind_costs_one_round_and_no_cycle() {
     assert!(simulation.wait_until(10.0, |mesh| has_binding_round(mesh, members[0])));
     assert_eq!(simulation.get_agent(members[0]).unwrap().get_binding_answers()[0].round, round.get_next());
 }
+
+/// Most clocks around the device are ahead too, and its clock polls are lost.
+#[test]
+#[should_panic(expected = "a binding round lacks an input that was acknowledged before")]
+fn known_issue_a_device_whose_mesh_time_is_ahead_is_polled_early() {
+    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second))).chain([
+        (6, 7),
+        (7, 8),
+        (7, 9),
+        (8, 9),
+        (5, 8),
+        (6, 8),
+    ]);
+    let mut scenario = crate::support::create_scenario(10, links).add_readings(0, |_| vec![1.0]);
+    scenario.deployment.workflow.policy.input_replicas = 0;
+    let scenario =
+        scenario.add_fault(FaultKind::ClockJump { offset_s: 3620.0 }, [7, 8, 9], 21.0, Fault::NEVER_S);
+    let (mut simulation, members) = start_settled_mesh(&scenario);
+    let (leader, device) = (members[0], NodeId(8));
+    let (corrupt, records) = (NodeId(if leader.0 == 6 { 5 } else { 6 }), Arc::new(Mutex::new(Vec::new())));
+    let injector = Injector::install_filter(&mut simulation, corrupt);
+    let withheld = records.clone();
+    crate::schedules::drop_items_if_sent(&mut simulation, move |item| match item {
+        Item::Request(signed) => matches!(signed.content.body, RequestBody::ReadClock { .. }),
+        Item::Record { record, .. } if record.content.node == device => {
+            withheld.lock().unwrap().extend(record.content.polled_round.map(|_| item.clone()));
+            true
+        }
+        _ => false,
+    });
+    injector.restore_filter(&mut simulation);
+    simulation.run_until(55.0);
+    let round = get_next_round(&simulation, device);
+    injector.send_request(&mut simulation, &[device], RequestBody::Poll { round });
+    simulation.run_until(61.0);
+    let answer = records.lock().unwrap().last().unwrap().clone();
+    acknowledge_input(&mut simulation, device, 5.0);
+    simulation.run_until(WINDOW_END_S - 0.5);
+    injector.send_items(&mut simulation, [(leader, answer)]);
+    let is_bound =
+        simulation.wait_until(10.0, |mesh| has_binding_round(mesh, leader) && mesh.is_settled(leader));
+    assert!(
+        !is_bound || get_total(&simulation, leader) == Some(14.0),
+        "a binding round lacks an input that was acknowledged before the end of the window"
+    );
+}

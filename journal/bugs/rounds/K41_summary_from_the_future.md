@@ -1,0 +1,27 @@
+# A corrupt leader dated a round's inputs ahead (K41)
+
+**Found by** a model's review of the journal, as the cost of [an earlier fix](K-B5.md). The row has three parts.
+
+## A time that is ahead: fixed
+
+**How it showed.** In the simulator, a site signed a summary whose time was 9 s ahead. `inputs_fixed_unix_s` then claims inputs that were acknowledged after the round, and the answer becomes overdue later than it should.
+
+**Cause.** The signers allowed two round timeouts in both directions, although only one direction needs that much.
+
+**Fix.** A member signs no time that is ahead of its mesh time by more than three timeouts of a link, about 3 s. That is the difference between neighbors above which the clocks are polled. A smaller lie equals an honest leader's clock error.
+
+**Cost.** An honest leader whose clock is further ahead is refused, and polls.
+
+**Test.** `a_site_signs_no_summary_with_a_false_time`.
+
+## A time that has passed: not detectable
+
+In one history an honest leader reads its table at 12:00:00, and its request takes 15 s. In the other a corrupt one reads it at 12:00:15, and states 12:00:00. A signer gets the same bytes at the same time, and has to sign in the first.
+The statement stays true, since the round counts every input that was acknowledged before the earlier time. The answer is overdue sooner.
+
+## A polled device whose mesh time is ahead: still open
+
+With `input_replicas = 0`, [a device states when it answered](K-A5.md). If its neighborhood's clocks are ahead and its clock polls are lost, a corrupt member can poll it early, and the binding round misses an input that was acknowledged in the window.
+The site could detect that if a poll carried a value that its members certify only after the window. That adds a signing step to every such round, and was not built.
+
+**Test.** `known_issue_a_device_whose_mesh_time_is_ahead_is_polled_early`.
