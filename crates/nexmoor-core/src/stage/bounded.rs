@@ -82,6 +82,8 @@ impl Estimate {
         let magnitudes = elements.iter().map(Bounded::get_min_magnitude);
         let floor = MAGNITUDE_FLOOR * magnitudes.fold(largest_magnitude.max(0.0), f64::max);
         let relative_errors = elements.iter().map(|element| match element.compute_relative_error(0.0) {
+            // The quotient has underflowed.
+            error if error < f64::MIN_POSITIVE && element.absolute_error > 0.0 => f64::MIN_POSITIVE,
             error if error <= tolerance => error,
             _ => element.compute_relative_error(floor),
         });

@@ -168,6 +168,34 @@ fn a_group_that_is_short_of_its_minimums_shares_its_cap_and_stops_no_other() {
     }
 }
 
+/// In binary, 0.1 + 0.2 exceeds 0.3.
+#[test]
+fn bounds_hold_under_a_cap_that_is_below_the_minimums_by_a_rounding_error() {
+    let district = District { groups: vec![vec![0, 1, 2, 3], vec![0, 1], vec![2]] };
+    let minimums = [0.1, 0.2, 1.7_f64.next_up(), 0.0];
+    let inputs = minimums.map(|minimum| Some(vec![0.25, 1.0, minimum, 5.0]));
+    let factor = to_exact(0.3) / (to_exact(0.1) + to_exact(0.2));
+    let shares = [&factor * to_exact(0.1), &factor * to_exact(0.2), to_exact(1.7)];
+    for settings in [QUADRATIC, FAIRNESS] {
+        let run = build_driver(&district, settings).run_round(&inputs, &[99.0, 0.3, 1.7].map(Some)).unwrap();
+        assert!(check_bounds(run.estimates.iter().zip(shares.chunks(1)), settings) < 1e-12);
+    }
+}
+
+#[test]
+fn bounds_hold_for_tiny_shares_and_for_a_device_at_its_own_cap() {
+    for seed in 0..100 {
+        let mut generator = create_generator(seed);
+        let mut inputs = Distribution::Valley.sample_inputs(&mut generator, 12);
+        inputs.iter_mut().flatten().take(4).for_each(|input| input[2] = 0.0);
+        let district =
+            District { groups: vec![(0..12).collect(), vec![0], vec![1], vec![2, 3], vec![4, 5, 6]] };
+        let mut caps = district.sample_caps(&inputs, || generator.random());
+        (caps[2], caps[3]) = (Some(4e-7), Some(8e-7));
+        check_district(&district, &inputs, &caps, [QUADRATIC, FAIRNESS][seed as usize % 2]);
+    }
+}
+
 #[test]
 fn invalid_groups_are_refused() {
     for (groups, settings, expected) in [

@@ -261,3 +261,12 @@ fn each_device_gets_the_statistic_of_its_own_group() {
         }
     }
 }
+
+#[test]
+fn an_error_below_the_smallest_ratio_is_not_stated_as_zero() {
+    let workflow = build_workflow("sum", "field = 'x'").replace("1e30", "1e150");
+    let inputs = [1e149, 1e-310].map(|x| Some(vec![x, 0.0, 1.0]));
+    let run = Driver::new(&workflow, 2, &build_registry()).unwrap().run_round(&inputs, &[]).unwrap();
+    let estimate = &run.estimates[0];
+    assert!(estimate.values == [1e149] && estimate.relative_error > 0.0, "{estimate:?}");
+}

@@ -36,6 +36,8 @@ pub(super) struct GroupTree {
     pub allotment_stage: Option<usize>,
     /// Whether minimums that exceed the cap of a group other than the root are scaled down to it.
     pub scales_minimums: bool,
+    /// Whether that includes an excess of a rounding error, as from `numerics_version` 3 on.
+    pub scales_any_excess: bool,
 }
 
 /// Returns the distinct device indexes of a list of names, or of the vector of indexes that the planner writes.
@@ -117,6 +119,7 @@ impl GroupTree {
             device_groups: Vec::new(),
             allotment_stage: allotments.as_ref().map(|(stage_index, _)| *stage_index),
             scales_minimums,
+            scales_any_excess: mesh.get_policy().numerics_version >= 3,
         };
         let caps = match settings.get_setting("caps") {
             None => Ok(Vec::new()),

@@ -40,7 +40,11 @@ impl<'a> Solver<'a> {
         let mut factors = vec![None; curves.len()];
         for (index, group) in tree.groups.iter().enumerate().rev() {
             if let Some(parent) = group.parent {
-                if tree.scales_minimums && caps[index] >= 0.0 && exceeds_cap(minimums[index], caps[index]) {
+                let is_short = match tree.scales_any_excess {
+                    true => (minimums[index] - caps[index].into()).is_positive(),
+                    false => exceeds_cap(minimums[index], caps[index]),
+                };
+                if tree.scales_minimums && caps[index] >= 0.0 && is_short {
                     let cap = Ball::from(caps[index]);
                     factors[index] = Some(if caps[index] == 0.0 { cap } else { cap / minimums[index] });
                     minimums[index] = cap;
