@@ -211,7 +211,33 @@ fn an_input_on_a_disk_that_was_swapped_out_does_not_replace_a_later_one() {
     assert_conflict(&mut simulation, device, 3.0, 5.0);
 }
 
-/// As above, and the clock was ahead while the disk with the input 3 was in use.
+/// One disk is confirmed, and stores 5 in isolation. Another stores 3 in isolation, earlier or later, and a further boot
+/// enters that input. The first disk then returns, and no byte on a disk or a link shows the order.
+#[test]
+fn the_acknowledged_one_of_two_inputs_from_swapped_disks_counts_in_either_order() {
+    let device = start_settled_mesh(&create_scenario()).1[6];
+    for other_disk_s in [22.0, 45.0] {
+        let swaps_s = [(20.5, other_disk_s), (20.5, 26.0), (other_disk_s + 2.5, 49.0), (44.0, 80.0)];
+        let scenario = swaps_s.into_iter().fold(create_scenario(), |scenario, (snapshot_at_s, time_s)| {
+            scenario.add_fault(FaultKind::StaleDisk { snapshot_at_s }, [device.0], time_s, time_s + 0.5)
+        });
+        let (mut simulation, _) = start_settled_mesh(&scenario);
+        let mut submissions = [(other_disk_s + 1.0, 3.0), (43.0, 5.0)];
+        submissions.sort_by(|first, second| first.0.total_cmp(&second.0));
+        for (time_s, value) in submissions {
+            simulation.run_until(time_s - 1.5);
+            isolate_nodes(&mut simulation, &[device], if time_s < 26.0 { 4.5 } else { 50.5 - time_s });
+            simulation.run_until(time_s);
+            simulation.submit_input(device, &[value]).unwrap();
+        }
+        simulation.run_until(79.0);
+        assert_eq!(get_total(&simulation, device), Some(9.0), "other_disk_s {other_disk_s}");
+        simulation.run_until(81.0);
+        assert_final_total(&mut simulation, device, 9.0);
+    }
+}
+
+/// As `an_input_on_a_disk_that_was_swapped_out_does_not_replace_a_later_one`, and the clock was ahead while the disk with the input 3 was in use.
 #[test]
 fn no_clock_lets_an_input_on_a_swapped_disk_replace_an_acknowledged_one() {
     let device = start_settled_mesh(&create_scenario()).1[6];
