@@ -1,8 +1,9 @@
-//! Dates an input when it enters a table. No later record changes that date.
+//! Dates an input when it enters a table, and again if its device's measurement shows that the clocks have stepped.
 //!
 //! Invariant: where the evidence allows several dates, the input gets the earliest, so its age is an upper bound.
 
 use crate::Round;
+use crate::table::EntryInput;
 use crate::wire::{InputAge, LogTime};
 
 /// With a `max_input_age`: the time of a batch, and the limits that its signers share.
@@ -19,23 +20,45 @@ pub struct BatchClock {
 }
 
 impl BatchClock {
+    fn is_later(&self, date_s: u64, limit_s: u64) -> bool {
+        date_s > limit_s.saturating_add(self.tolerance_s)
+    }
+
+    /// Returns the earliest date of an input with the measured `age_s` whose record has an unchecked time.
+    fn compute_earliest_date_s(&self, age_s: u64) -> u64 {
+        self.time_s.saturating_sub(age_s).saturating_sub(self.max_delay_s)
+    }
+
+    /// Returns the date by the device's own mesh time, if the device has measured the age and its time fits the batch's.
+    /// The record has waited for an unknown time, which only that date reveals.
+    fn find_stated_date_s(&self, submitted_s: u64, age: InputAge) -> Option<u64> {
+        let InputAge::Measured { age_s, step_s, is_time_checked } = age else { return None };
+        let (stated_s, latest_s) =
+            (submitted_s.saturating_add_signed(step_s), self.time_s.saturating_sub(age_s));
+        let is_plausible = !self.is_later(stated_s, latest_s)
+            && (is_time_checked || stated_s >= self.compute_earliest_date_s(age_s));
+        is_plausible.then_some(stated_s.min(latest_s))
+    }
+
     /// Returns the date of an input that its device's mesh time has dated `submitted_s`, or 0 if it is unknown.
     pub(super) fn compute_date_s(&self, submitted_s: u64, age: Option<InputAge>) -> u64 {
-        let is_later = |date_s: u64, limit_s: u64| date_s > limit_s.saturating_add(self.tolerance_s);
         match age.unwrap_or(InputAge::Stored(LogTime { round: Round(0), time_s: submitted_s })) {
-            InputAge::Measured { age_s, step_s, is_time_checked } => {
-                // The record has waited for an unknown time, which the device's own date reveals if its clock is right.
-                let latest_s = self.time_s.saturating_sub(age_s);
-                let earliest_s = latest_s.saturating_sub(self.max_delay_s);
-                let stated_s = submitted_s.saturating_add_signed(step_s);
-                let is_plausible =
-                    !is_later(stated_s, latest_s) && (is_time_checked || stated_s >= earliest_s);
-                if is_plausible { stated_s.min(latest_s) } else { earliest_s }
+            age @ InputAge::Measured { age_s, .. } => {
+                self.find_stated_date_s(submitted_s, age).unwrap_or(self.compute_earliest_date_s(age_s))
             }
             InputAge::Stored(LogTime { round, time_s }) => {
-                let is_void = round < self.first_valid_round || is_later(time_s, self.time_s);
+                let is_void = round < self.first_valid_round || self.is_later(time_s, self.time_s);
                 if is_void { 0 } else { time_s.min(self.time_s) }
             }
+        }
+    }
+
+    /// Dates `held` anew in `round` if its date may be void, or differs from the one that a later record of it states.
+    /// Without a step of the clocks, every record states the same date however long it has waited, so nothing changes.
+    pub(super) fn correct_date(&self, held: &mut EntryInput, round: Round, submitted_s: u64, age: InputAge) {
+        let Some(date_s) = self.find_stated_date_s(submitted_s, age) else { return };
+        if held.round <= self.first_valid_round || date_s.abs_diff(held.submitted_s) > self.tolerance_s {
+            (held.round, held.submitted_s) = (round, date_s);
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::{Mesh, Round};
 pub struct EntryInput {
     /// The id.
     pub id: RecordVersion,
-    /// The round in which it entered the table.
+    /// The round in which it entered the table, or was dated anew.
     pub round: Round,
     /// [`Reading::values`].
     pub values: Option<Vec<f64>>,
@@ -141,6 +141,12 @@ impl Entry {
                     .max(held.map_or(0, |held| held.submitted_s))
             });
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
+        } else if is_held(self)
+            && !self.is_faulty
+            && let (Some(clock), Some(held), Some(input), Some(age)) =
+                (clock, &mut self.input, &record.input, record.input_age)
+        {
+            clock.correct_date(held, round, input.reading.submitted_s, age);
         }
         // The boot knows that its device has never had an input.
         if is_disputed && !self.is_faulty && record.is_input_current && record.input.is_none() {

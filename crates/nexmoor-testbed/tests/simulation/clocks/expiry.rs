@@ -51,6 +51,15 @@ fn assert_only_new_input_counts(simulation: &mut Simulation) {
     assert_expired_inputs(simulation, &others, 2.0);
 }
 
+/// Asserts that the input of the stopped device 6 has expired, and that those of the running devices count by their true age.
+#[track_caller]
+fn assert_absent_input_is_expired(simulation: &mut Simulation) {
+    match simulation.get_time_s() < MAX_AGE_S {
+        true => assert_expired_inputs(simulation, &[NodeId(6)], 7.0),
+        false => assert_only_new_input_counts(simulation),
+    }
+}
+
 #[test]
 fn wrong_clocks_at_the_leaders_expire_no_input() {
     // The window leaves time for a round that binds no cycle.
@@ -114,6 +123,8 @@ fn a_step_of_all_clocks_expires_the_earlier_inputs_and_the_later_ones_by_their_t
         let (mut simulation, _) = start_with_absent_device();
         step_all_clocks(&mut simulation, offset_s);
         simulation.run_for(PERIOD_S);
+        assert_absent_input_is_expired(&mut simulation);
+        simulation.run_until(MAX_AGE_S + 10.0);
         assert_only_new_input_counts(&mut simulation);
         let is_expired = |mesh: &Simulation| mesh.get_status(NodeId(5)).unwrap().is_input_expired;
         assert!(is_expired(&simulation));
@@ -145,7 +156,7 @@ fn a_backward_step_that_is_shorter_than_the_time_since_the_latest_round_expires_
         simulation.run_for(delay_s);
         acknowledge_input(&mut simulation, NodeId(0), 3.0);
         simulation.run_for(10.0);
-        assert_only_new_input_counts(&mut simulation);
+        assert_absent_input_is_expired(&mut simulation);
         let submitted_s = simulation.get_time_s();
         acknowledge_input(&mut simulation, NodeId(5), 50.0);
         assert_lifetime(&mut simulation, NodeId(5), submitted_s + MAX_AGE_S, 10.0);
@@ -192,7 +203,7 @@ fn a_short_backward_step_during_a_restart_of_the_proposer_expires_the_earlier_in
     inject_fault(&mut simulation, FaultKind::Crash, &[proposer], 0.1);
     step_all_clocks(&mut simulation, -40.0);
     simulation.run_for(2.0 * PERIOD_S);
-    assert_only_new_input_counts(&mut simulation);
+    assert_absent_input_is_expired(&mut simulation);
 }
 
 /// The clocks have passed the voided dates again, and too few council members are left to attest the log's time.
@@ -201,6 +212,8 @@ fn an_epoch_revives_no_voided_input_and_keeps_the_later_ones() {
     let scenario = limit_input_age(create_ring(9));
     let mut simulation = start_settled_mesh(&scenario);
     simulation.run_until(3.5 * PERIOD_S);
+    // After a restart, no measurement corrects the date of this input.
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(1)], 0.1);
     step_all_clocks(&mut simulation, -2.0 * PERIOD_S);
     simulation.run_for(PERIOD_S);
     acknowledge_input(&mut simulation, NodeId(2), 50.0);
@@ -312,17 +325,22 @@ fn a_proposer_that_pauses_or_restarts_across_the_correction_of_a_backward_step_l
         assert_ne!(absent, NodeId(0));
         inject_fault(&mut simulation, FaultKind::Crash, &[absent], PERMANENT_S);
         run_fresh_round(&mut simulation, client);
-        inject_fault(&mut simulation, fault, &[proposer], 100.0);
+        inject_fault(&mut simulation, fault.clone(), &[proposer], 100.0);
         let end_s = simulation.get_time_s() + 95.0;
         step_clocks(&mut simulation, &nodes, -7200.0);
         simulation.run_for(30.0);
         acknowledge_input(&mut simulation, client, 5.0);
-        assert_eq!(run_fresh_round(&mut simulation, client), 5.0);
+        assert_eq!(run_fresh_round(&mut simulation, client), 12.0);
         simulation.run_until(end_s);
         step_clocks(&mut simulation, &nodes, 7200.0);
         inject_fault(&mut simulation, FaultKind::Loss { probability: 1.0 }, &nodes, 5.0);
         simulation.run_for(PERIOD_S);
-        assert_only_new_input_counts(&mut simulation);
+        // The paused proposer has measured the age of its input, which a new one replaces at device 0.
+        let is_lost =
+            |node: &NodeId| *node == absent || (*node == proposer && node.0 > 0 && fault == FaultKind::Crash);
+        let expired = Vec::from_iter(nodes.iter().copied().filter(is_lost));
+        let total = if client.0 == 0 { 11.0 } else { 15.0 } - expired.len() as f64;
+        assert_expired_inputs(&mut simulation, &expired, total);
     }
 }
 
@@ -357,12 +375,12 @@ fn no_sequence_of_steps_with_a_backward_one_revives_an_input() {
         for offset_s in offsets_s {
             step_all_clocks(&mut simulation, *offset_s);
             simulation.run_for(interval_s);
-            assert_only_new_input_counts(&mut simulation);
+            assert_absent_input_is_expired(&mut simulation);
         }
         // At the last two times, the last sequence's clocks have passed the input's date again.
         for excess_s in [-10.0, 50.0, 400.0, 700.0] {
             simulation.run_until(MAX_AGE_S + excess_s);
-            assert_only_new_input_counts(&mut simulation);
+            assert_absent_input_is_expired(&mut simulation);
         }
     }
 }
@@ -378,7 +396,7 @@ fn an_input_from_between_a_step_and_its_undoing_expires() {
         step_all_clocks(&mut simulation, -backward_s);
         for delay_s in [2.0 * PERIOD_S, MAX_AGE_S] {
             simulation.run_for(delay_s);
-            assert_only_new_input_counts(&mut simulation);
+            assert_absent_input_is_expired(&mut simulation);
         }
     }
 }
@@ -388,6 +406,8 @@ fn two_switches_keep_the_date_of_an_absent_device_and_the_expiry_by_a_backward_s
     let scenario = limit_input_age(create_ring(7));
     let mut simulation = start_settled_mesh(&scenario);
     simulation.run_until(3.5 * PERIOD_S);
+    // After a restart, no measurement corrects the dates of these inputs.
+    inject_fault(&mut simulation, FaultKind::Crash, &[1, 2, 3, 4, 5].map(NodeId), 0.1);
     step_all_clocks(&mut simulation, -2.0 * PERIOD_S);
     simulation.run_for(PERIOD_S);
     let submitted_s = simulation.get_time_s();

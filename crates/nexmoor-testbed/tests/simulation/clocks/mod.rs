@@ -5,6 +5,7 @@ mod areas;
 mod expiry;
 mod false_times;
 mod first_starts;
+mod measured_ages;
 mod mesh_time;
 mod random_ages;
 mod schedule;

@@ -146,7 +146,7 @@ fn a_backward_step_voids_the_date_of_a_pending_input() {
             simulation.run_for(1.5 * PERIOD_S);
         }
         simulation.run_for(3.0 * PERIOD_S);
-        assert_expired_inputs(&mut simulation, &nodes[1..], 2.0);
+        assert_expired_inputs(&mut simulation, &nodes[6..], 7.0);
         let status = simulation.get_status(nodes[6]).unwrap();
         assert_eq!(status.acknowledged_version, status.stored_version);
     }
