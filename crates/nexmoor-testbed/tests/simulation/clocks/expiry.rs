@@ -60,6 +60,16 @@ fn assert_absent_input_is_expired(simulation: &mut Simulation) {
     }
 }
 
+/// As [`assert_absent_input_is_expired`], before a full poll may have corrected the dates of the running devices.
+#[track_caller]
+fn assert_absent_input_is_expired_at_once(simulation: &mut Simulation) {
+    let (total, dropped) = super::measure_inputs(simulation);
+    assert!(
+        dropped.contains(&NodeId(6)) && total == 8.0 - dropped.len() as f64,
+        "{total} without {dropped:?}"
+    );
+}
+
 #[test]
 fn wrong_clocks_at_the_leaders_expire_no_input() {
     // The window leaves time for a round that binds no cycle.
@@ -156,7 +166,7 @@ fn a_backward_step_that_is_shorter_than_the_time_since_the_latest_round_expires_
         simulation.run_for(delay_s);
         acknowledge_input(&mut simulation, NodeId(0), 3.0);
         simulation.run_for(10.0);
-        assert_absent_input_is_expired(&mut simulation);
+        assert_absent_input_is_expired_at_once(&mut simulation);
         let submitted_s = simulation.get_time_s();
         acknowledge_input(&mut simulation, NodeId(5), 50.0);
         assert_lifetime(&mut simulation, NodeId(5), submitted_s + MAX_AGE_S, 10.0);
@@ -375,7 +385,7 @@ fn no_sequence_of_steps_with_a_backward_one_revives_an_input() {
         for offset_s in offsets_s {
             step_all_clocks(&mut simulation, *offset_s);
             simulation.run_for(interval_s);
-            assert_absent_input_is_expired(&mut simulation);
+            assert_absent_input_is_expired_at_once(&mut simulation);
         }
         // At the last two times, the last sequence's clocks have passed the input's date again.
         for excess_s in [-10.0, 50.0, 400.0, 700.0] {

@@ -61,6 +61,20 @@ fn a_backward_step_during_a_restart_of_the_root_extends_no_input_of_a_running_de
     assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
 }
 
+/// No device signs a record because of a step.
+#[test]
+#[should_panic(expected = "the inputs of running devices have expired")]
+fn known_issue_a_round_between_a_step_and_the_next_full_poll_drops_the_inputs_of_running_devices() {
+    let (mut simulation, _) = start_with_input();
+    simulation.run_until(3.5 * PERIOD_S);
+    let nodes = list_devices(&simulation);
+    step_clocks(&mut simulation, &nodes, -2.0 * PERIOD_S);
+    for _ in 0..3 {
+        assert_eq!(measure_inputs(&mut simulation).1, [], "the inputs of running devices have expired");
+        simulation.run_for(5.0);
+    }
+}
+
 #[test]
 #[should_panic(expected = "NodeId(6) at time_s")]
 fn known_issue_a_forward_step_that_the_root_has_measured_expires_the_input_of_an_absent_device() {

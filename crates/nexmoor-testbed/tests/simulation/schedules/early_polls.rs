@@ -9,7 +9,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
 use super::{
-    SETTLE_S, acknowledge_input, create_scenario, get_next_round, get_total, isolate_nodes,
+    SETTLE_S, acknowledge_input, create_scenario, get_next_round, get_total, inject_fault, isolate_nodes,
     start_settled_mesh,
 };
 
@@ -123,8 +123,6 @@ fn known_issue_a_device_whose_mesh_time_is_ahead_is_polled_early() {
     ]);
     let mut scenario = crate::support::create_scenario(10, links).add_readings(0, |_| vec![1.0]);
     scenario.deployment.workflow.policy.input_replicas = 0;
-    let scenario =
-        scenario.add_fault(FaultKind::ClockJump { offset_s: 3620.0 }, [7, 8, 9], 21.0, Fault::NEVER_S);
     let (mut simulation, members) = start_settled_mesh(&scenario);
     let (leader, device) = (members[0], NodeId(8));
     let (corrupt, records) = (NodeId(if leader.0 == 6 { 5 } else { 6 }), Arc::new(Mutex::new(Vec::new())));
@@ -138,8 +136,9 @@ fn known_issue_a_device_whose_mesh_time_is_ahead_is_polled_early() {
         }
         _ => false,
     });
-    injector.restore_filter(&mut simulation);
+    inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: 3620.0 }, &[7, 8, 9].map(NodeId), 1e5);
     simulation.run_until(55.0);
+    injector.restore_filter(&mut simulation);
     let round = get_next_round(&simulation, device);
     injector.send_request(&mut simulation, &[device], RequestBody::Poll { round });
     simulation.run_until(61.0);
