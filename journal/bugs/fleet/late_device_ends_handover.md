@@ -25,7 +25,7 @@ Model testers found these on real agents while the fix was under way.
 | `second_plan_deadlocks_switch` | Half the devices ran version 2, whose log had no decision, and all waited for a save before version 3. | A log without a decision has nothing to save, and `StateSaved` of version 2 releases the devices on version 1. |
 | `large_retirement_skips_handover` | Retired council members did not count as reachable, so no device waited. | They count, and a retired member stays while it holds an unsaved decision or lock. |
 | `stored_plan_waits_for_dead_link` | A cut-off farm waited for a neighbor of the former manifest, and a submission there changed nothing. | A submission at a device that is out of contact, and that gets a new neighbor, makes that device switch. It learns of the save over the new link. That still takes the operator. |
-| `retired_agent_confirms_report`, `retired_device_keeps_report` | A retired device resumed the former manifest at every boot if the workflow had state, and never otherwise. | It resumes only while it holds an unsaved round or unsent reports. During such a boot, it still confirms further reports. |
+| `retired_agent_confirms_report`, `retired_device_keeps_report` | A retired device resumed the former manifest at every boot if the workflow had state, and never otherwise. | It resumes only while it holds an unsaved round or unsent reports. During such a boot it refuses reports with `device_retired`. My first version lacked that refusal, and failed the first script's control, whose device had an unsent entry. |
 
 ## Cost
 

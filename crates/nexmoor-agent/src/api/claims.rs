@@ -167,6 +167,7 @@ fn poll_delivery(
             ReportError::UnknownClaim => (StatusCode::UNPROCESSABLE_ENTITY, "unknown_claim"),
             ReportError::Conflict { .. } => (StatusCode::CONFLICT, "conflicting_report"),
             ReportError::BacklogFull => (StatusCode::SERVICE_UNAVAILABLE, "report_backlog_full"),
+            ReportError::Retired => (StatusCode::SERVICE_UNAVAILABLE, "device_retired"),
         };
         ApiError::new(status, code, error.to_string())
     })?;

@@ -101,6 +101,9 @@ impl Agent {
         volume: f64,
         time: DeliveryTime,
     ) -> Result<Poll<Delivery>, ReportError> {
+        if self.protocol.deliveries.is_retired {
+            return Err(ReportError::Retired);
+        }
         let Protocol { runtime, deliveries, .. } = &mut self.protocol;
         runtime.environment.now = now;
         let mesh = &runtime.environment.mesh;

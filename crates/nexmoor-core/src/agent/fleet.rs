@@ -140,6 +140,7 @@ impl Agent {
             }
             agent.protocol.runtime.environment.request_pass();
             agent.protocol.deliveries.is_retiring = is_retiring;
+            agent.protocol.deliveries.is_retired = is_retiring && is_resumed;
             Ok(())
         })
     }

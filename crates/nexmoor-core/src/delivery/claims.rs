@@ -121,6 +121,10 @@ pub enum ReportError {
          this report when the mesh is reachable or the disk has room"
     )]
     BacklogFull,
+    #[error(
+        "the stored manifest retires this device, and the mesh may have switched to it, so no report would be billed"
+    )]
+    Retired,
     #[error("the report cannot be written to the data directory; repeat it with the same claim_id")]
     WriteFailed,
 }

@@ -56,6 +56,8 @@ pub(crate) struct Deliveries {
     has_write_failed: bool,
     /// Whether the accepted manifest retires this device, which then has little time to send its reports.
     pub is_retiring: bool,
+    /// Whether an earlier boot has stored that manifest, so that the replicas may have switched to it.
+    pub is_retired: bool,
 }
 
 impl Deliveries {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use nexmoor_core::delivery::{DeliveryTime, ReportError};
 use nexmoor_core::manifest::{Committee, Link};
 use nexmoor_core::wire::Item;
-use nexmoor_core::{NodeId, Reason};
+use nexmoor_core::{Agent, NodeId, Reason};
 use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 
@@ -230,14 +231,21 @@ fn a_plan_that_retires_a_third_of_the_council_waits_for_the_state() {
     run.simulation.inject_fault(&Fault::new(kind, [], now_s, now_s + 3.0 * PERIOD_S)).unwrap();
     run.run_until(4, 50.0);
     assert_eq!(run.simulation.get_manifest_version(entry), 1);
+    // The retired members resume the update for the unsaved round, and cannot know whether the others have switched.
+    let retired = Vec::from_iter(replaced.iter().map(|name| NodeId(name.parse().unwrap())));
+    crash_devices(&mut run, &retired, 1.0);
+    run.simulation.run_for(2.0);
+    let report =
+        |agent: &mut Agent, now| agent.report_delivery(now, "last", 1.0, DeliveryTime::Claim).map(drop);
+    let result = retired.iter().find_map(|node| run.simulation.update_agent(*node, report));
+    assert_eq!(result, Some(Err(ReportError::Retired)));
     run.run_until(10, 50.0);
     let answers = run.simulation.get_agent(entry).unwrap().get_binding_answers();
     assert_eq!((run.simulation.get_manifest_version(entry), answers[GROUNDWATER].reason), (2, None));
     // A retired device that starts again would confirm reports that no replica takes.
-    let retired = NodeId(replaced[0].parse().unwrap());
-    crash_devices(&mut run, &[retired], 1.0);
+    crash_devices(&mut run, &retired[..1], 1.0);
     run.simulation.run_for(2.0);
-    assert!(run.simulation.get_agent(retired).is_none());
+    assert!(run.simulation.get_agent(retired[0]).is_none());
 }
 
 /// Version 3 reaches one side before its switch to version 2, and the other side after it.
