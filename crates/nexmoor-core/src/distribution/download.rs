@@ -15,6 +15,8 @@ use crate::time::Duration;
 
 /// The most requests that a device has outstanding.
 pub(super) const WINDOW_SIZE: usize = 6;
+/// The timeout of a request to a slow neighbor grows up to this many times.
+const MAX_TIMEOUT_FACTOR: u32 = 16;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -116,7 +118,8 @@ impl Download {
         for request in self.chunks.list_requests() {
             if request.deadline <= now || prefix_lengths[request.details.peer] == 0 {
                 let source = &mut self.sources[request.details.peer];
-                *source = Source { latency: source.latency.max(timeout), has_failed: true };
+                let latency = source.latency.max(timeout).max(now - request.details.sent);
+                *source = Source { latency, has_failed: true };
             }
         }
         let has_better_peer = |Request { index, peer, .. }| {
@@ -135,7 +138,10 @@ impl Download {
             };
             let digest = self.digests[index as usize];
             if self.chunks.needs_request(digest) {
-                self.chunks.record_request(digest, now + timeout, Request { slot, index, peer, sent: now });
+                // A neighbor that waits for its airtime budget would send a chunk twice, and count it against this device.
+                let deadline =
+                    now + (self.sources[peer].latency * 2).clamp(timeout, timeout * MAX_TIMEOUT_FACTOR);
+                self.chunks.record_request(digest, deadline, Request { slot, index, peer, sent: now });
                 outbox.push((peer, TransferMessage::Request { slot, version, index }));
             }
         }

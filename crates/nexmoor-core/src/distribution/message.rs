@@ -30,6 +30,8 @@ pub enum TransferMessage {
     Adoption { version: u32 },
     /// The logs of the manifests before `version` have saved the stages' state, and bind no further cycle.
     StateSaved { version: u32 },
+    /// Some device still downloads `version`. Each higher `serial` postpones the switch.
+    Postponement { version: u32, serial: u8 },
 }
 
 impl TransferMessage {
@@ -52,6 +54,7 @@ impl TransferMessage {
             Self::Conflict { .. } => ((4, 0), Priority::Normal),
             Self::Adoption { .. } => ((5, 0), Priority::Normal),
             Self::StateSaved { .. } => ((6, 0), Priority::Normal),
+            Self::Postponement { .. } => ((7, 0), Priority::Urgent),
         };
         (Digest::compute::<(u8, u8)>("transfer slot", &key).to_short(), priority)
     }

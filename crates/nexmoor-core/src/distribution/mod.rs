@@ -2,11 +2,13 @@
 //!
 //! The signed header floods the mesh in seconds, and the chunks follow at background priority. Every device
 //! switches the same delay after it first saw the header, so the switch crosses the mesh as fast as the header
-//! did, needs no wall clock, and cannot be brought forward or held back by one neighbor.
+//! did, needs no wall clock, and cannot be brought forward by one neighbor. A slow transfer extends that delay by a
+//! [`Postponement`].
 
 mod download;
 mod handover;
 mod message;
+mod postponement;
 mod readiness;
 mod summary;
 
@@ -14,10 +16,12 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 
 use self::download::{Download, WINDOW_SIZE};
 pub(crate) use self::handover::{StateHandover, can_follow_council, has_new_neighbor};
 pub use self::message::TransferMessage;
+use self::postponement::Postponement;
 pub use self::readiness::{Readiness, ReadinessError};
 pub use self::summary::ManifestSummary;
 use crate::crypto::Verifier;
@@ -115,6 +119,7 @@ struct Update {
     abandons_council: bool,
     /// It is known once the manifest is stored, if that continues the state of some stage and this device [`can_follow_council`].
     handover: Option<StateHandover>,
+    postponement: Postponement,
     phase: Phase,
 }
 
@@ -186,12 +191,19 @@ impl Distribution {
     }
 
     pub fn get_status(&self) -> Option<UpdateStatus> {
-        let Update { header: ManifestHeader { version, chunk_count, .. }, phase, .. } =
+        let Update { header: ManifestHeader { version, chunk_count, .. }, phase, postponement, .. } =
             self.update.as_ref()?;
         let (held_chunk_count, activation_time) = match phase {
             Phase::Downloading(download) => (download.prefix_length, None),
             Phase::Complete { .. } => (*chunk_count, None),
-            Phase::Stored { activation_time, .. } => (*chunk_count, Some(*activation_time)),
+            // Once a device has switched with the saved state, no further round may bind a cycle.
+            Phase::Stored { activation_time, .. } if self.saved_state_version >= *version => {
+                (*chunk_count, Some(*activation_time))
+            }
+            Phase::Stored { activation_time, .. } => (
+                *chunk_count,
+                Some(postponement.compute_activation_time(*activation_time, self.get_hold_time())),
+            ),
         };
         Some(UpdateStatus { version: *version, held_chunk_count, chunk_count: *chunk_count, activation_time })
     }
@@ -310,6 +322,7 @@ impl Distribution {
             progress_time: now,
             abandons_council,
             handover: None,
+            postponement: Postponement::new(now, &self.timing),
             phase,
         });
         for (index, peer) in self.peers.iter_mut().enumerate() {
@@ -362,6 +375,9 @@ impl Distribution {
                 let peer = &mut self.peers[peer];
                 peer.saved_state_version = peer.saved_state_version.max(version);
             }
+            TransferMessage::Postponement { version, serial } if version == newest.version => {
+                self.postpone_switch(now, serial, Some(peer));
+            }
             TransferMessage::Progress { running_version, version, chunk_count } => {
                 let peer = &mut self.peers[peer];
                 peer.running_version = peer.running_version.max(running_version);
@@ -396,6 +412,44 @@ impl Distribution {
             }
             _ => {}
         }
+    }
+
+    /// Floods a higher `serial`, and corrects a `sender` that has restarted. Nothing postpones a switch for which the log has
+    /// stopped binding: one that abandons the council, or whose hold time has begun.
+    fn postpone_switch(&mut self, now: Instant, serial: u8, sender: Option<usize>) {
+        let activation_time = self.get_status().and_then(|status| status.activation_time);
+        let is_final = activation_time.is_some_and(|time| time <= now + self.get_hold_time());
+        let Some(Update { header, postponement, .. }) =
+            self.update.as_mut().filter(|update| !update.abandons_council && !is_final)
+        else {
+            return;
+        };
+        let recipients = match serial.cmp(&postponement.serial) {
+            Ordering::Less => Vec::from_iter(sender),
+            Ordering::Equal => Vec::new(),
+            Ordering::Greater => {
+                postponement.set_serial(now, serial);
+                Vec::from_iter((0..self.peers.len()).filter(|peer| Some(*peer) != sender))
+            }
+        };
+        let message = TransferMessage::Postponement { version: header.version, serial: postponement.serial };
+        self.outbox.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
+    }
+
+    /// Postpones the switch while a responsive neighbor has chunks that this device lacks. Returns when it does so next.
+    fn renew_postponement(&mut self, now: Instant, links: &Links) -> Option<Instant> {
+        let progress = self.get_progress();
+        let has_source = self.peers.iter().enumerate().any(|(index, peer)| {
+            peer.progress.0 == progress.0 && peer.progress.1 > progress.1 && links.is_responsive(index)
+        });
+        let update = self
+            .update
+            .as_ref()
+            .filter(|update| has_source && matches!(update.phase, Phase::Downloading(_)))?;
+        if update.postponement.get_renewal_time()? <= now {
+            self.postpone_switch(now, update.postponement.serial + 1, None);
+        }
+        self.update.as_ref()?.postponement.get_renewal_time().filter(|time| *time > now)
     }
 
     /// Returns whether `header` is newer than the running manifest, or why it is refused.
@@ -526,8 +580,10 @@ impl Distribution {
             }
         }
         let report_time = self.peers.iter().any(is_behind).then_some(self.next_report);
+        let renewal_time = self.renew_postponement(now, links);
         let activation_time = self.get_status().and_then(|status| status.activation_time);
-        let timeouts = [request_timeout, report_time, activation_time.filter(|time| *time > now)];
+        let timeouts =
+            [request_timeout, report_time, renewal_time, activation_time.filter(|time| *time > now)];
         self.next_timeout = timeouts.into_iter().flatten().min().unwrap_or(Instant::NEVER);
     }
 }

@@ -84,7 +84,11 @@ pub enum Priority {
     Normal,
     /// Bulk data, in small frames so that it delays nothing for long.
     Background,
+    /// Background data that yields to all other, since applications decide its volume.
+    Scavenger,
 }
+
+const PRIORITY_COUNT: usize = 5;
 
 /// Identifies a slot of one peer. It is not transmitted.
 pub type SlotKey = u64;

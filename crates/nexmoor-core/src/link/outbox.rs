@@ -13,7 +13,7 @@ use super::pacer::Pacer;
 use super::scheduler::{CLASS_COUNT, Class};
 use super::transfer::Transfer;
 use super::wire::{AckDelay, LANE_COUNT, PayloadWriter};
-use super::{MAX_PENDING_SLOTS, Priority, SlotKey};
+use super::{MAX_PENDING_SLOTS, PRIORITY_COUNT, Priority, SlotKey};
 use crate::time::{Duration, Instant};
 
 /// The indices after the ready queues: slots that wait for a lane, and slots that are rate limited.
@@ -26,6 +26,7 @@ const THROTTLED_SENDS_PER_ROUND_TRIP: u32 = 4;
 const MIN_THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
 /// Background messages leave the lanes from this index on to the other priorities.
 const BACKGROUND_LANE_END: usize = 12;
+const SCAVENGER_LANE_END: usize = 8;
 /// An urgent message of more bytes ends its frame, except that under contention only a critical one does.
 /// Messages that share a frame wait for each other's airtime at every hop, which then costs more than a frame's
 /// overhead. See `journal/decisions/way-down.md`.
@@ -89,12 +90,12 @@ pub(super) struct Outbox {
     slots: BTreeMap<SlotKey, Slot>,
     queues: [VecDeque<SlotKey>; CLASS_COUNT + 2],
     /// The plaintext capacity of a frame, by priority.
-    capacities: [usize; 4],
+    capacities: [usize; PRIORITY_COUNT],
     /// Bit `k` is set while lane `k` is in use.
     used_lanes: u32,
     next_message_id: u64,
     /// By priority.
-    pending_bytes: [usize; 4],
+    pending_bytes: [usize; PRIORITY_COUNT],
     /// No slot that can still be dropped expires before this time.
     next_expiry: Instant,
     /// When the rate-limited slots become ready.
@@ -109,7 +110,7 @@ impl Outbox {
             capacities: pacer.list_payload_capacities(pacer.get_max_frame_bytes()),
             used_lanes: 0,
             next_message_id: 0,
-            pending_bytes: [0; 4],
+            pending_bytes: [0; PRIORITY_COUNT],
             next_expiry: Instant::NEVER,
             throttle_deadline: None,
         }
@@ -120,7 +121,7 @@ impl Outbox {
     }
 
     /// Changes the plaintext capacities. A message without a lane that no longer fits one frame is restarted.
-    pub fn set_capacities(&mut self, capacities: [usize; 4]) {
+    pub fn set_capacities(&mut self, capacities: [usize; PRIORITY_COUNT]) {
         if core::mem::replace(&mut self.capacities, capacities) == capacities {
             return;
         }
@@ -419,7 +420,15 @@ impl Outbox {
 }
 
 fn is_lane_usable(lane: usize, slot: &Slot) -> bool {
-    let lane_end = if slot.priority == Priority::Background { BACKGROUND_LANE_END } else { LANE_COUNT };
-    let is_permitted = lane == slot.priority as usize || (RESERVED_LANE_COUNT..lane_end).contains(&lane);
+    let (reserved_lane, lane_end) = match slot.priority {
+        // It has no lane of its own, so a message that fits no shared one takes that of background data.
+        Priority::Scavenger => {
+            let is_oversized = slot.message.len() > get_lane_capacity(RESERVED_LANE_COUNT);
+            (is_oversized.then_some(Priority::Background as usize), SCAVENGER_LANE_END)
+        }
+        Priority::Background => (Some(Priority::Background as usize), BACKGROUND_LANE_END),
+        priority => (Some(priority as usize), LANE_COUNT),
+    };
+    let is_permitted = Some(lane) == reserved_lane || (RESERVED_LANE_COUNT..lane_end).contains(&lane);
     is_permitted && slot.message.len() <= get_lane_capacity(lane)
 }

@@ -5,7 +5,7 @@ use std::vec::Vec;
 use super::network::{HEADLINE_RADIO, Network};
 use crate::link::BindingSchedule;
 use crate::link::LinkEvent::Unresponsive;
-use crate::link::Priority::{Background, Critical, Normal};
+use crate::link::Priority::{Background, Critical, Normal, Scavenger};
 use crate::manifest::Radio;
 use crate::time::Duration;
 
@@ -56,6 +56,18 @@ fn background_traffic_gets_an_eighth_of_a_budget_that_other_priorities_use_up() 
     let share = (network.get_messages(2).count() * 1000) as f64
         / (network.nodes[0].sent_bytes - first_sent_bytes) as f64;
     assert!((0.09..0.13).contains(&share), "{share}");
+}
+
+#[test]
+fn scavenger_traffic_leaves_most_of_a_spent_budget_to_background_traffic() {
+    let mut network = Network::connect_nodes(LIMITED_RADIO, 0, &[(0, 1, 0.0)]);
+    (0..2000).for_each(|key| network.send_message(0, 0, key, Scavenger, &[0; 400]));
+    network.run_for(Duration::from_secs(300));
+    (2000..2010).for_each(|key| network.send_message(0, 0, key, Background, &[1; 1000]));
+    let count_background =
+        |network: &Network| network.get_messages(1).filter(|message| message[0] == 1).count();
+    // The whole refill carries them in about 80 s.
+    assert!(network.run_until(|network| count_background(network) == 10) < Duration::from_secs(120));
 }
 
 #[test]

@@ -275,3 +275,64 @@ fn the_first_round_after_a_switch_without_replicas_misses_no_device() {
         assert_eq!(get_answer(&simulation).missing, [], "seed {seed}");
     }
 }
+
+/// Returns the seconds from now until the first and the last device run `version`.
+fn measure_switch_times_s(simulation: &mut Simulation, version: u32) -> [f64; 2] {
+    let start_s = simulation.get_time_s();
+    [1, DEVICE_COUNT as usize].map(|min_count| {
+        let has_switched = |simulation: &Simulation| {
+            let devices = (0..DEVICE_COUNT).map(NodeId);
+            devices.filter(|device| simulation.get_manifest_version(*device) == version).count() >= min_count
+        };
+        assert!(simulation.wait_until(1200.0, has_switched), "fewer than {min_count} devices have switched");
+        simulation.get_time_s() - start_s
+    })
+}
+
+/// Asserts that all devices switch together to an update of `byte_count` bytes, at a duty cycle of 2%.
+fn assert_joint_switch(byte_count: usize) {
+    let mut scenario = create_scenario();
+    scenario.deployment.radio.duty_cycle_ppm = Some(20_000);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(300);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    pad_deployment(&mut deployment, byte_count);
+    let version = submit_update(&mut simulation, &deployment, 0);
+    let [first_s, last_s] = measure_switch_times_s(&mut simulation, version);
+    assert!(last_s - first_s < 10.0, "the devices have switched from {first_s:.0} to {last_s:.0} s");
+}
+
+#[test]
+fn a_switch_waits_for_a_transfer_that_the_airtime_budget_slows() {
+    assert_joint_switch(40_000);
+}
+
+#[test]
+#[should_panic(expected = "have switched")]
+fn known_issue_a_transfer_that_empties_the_airtime_budget_spreads_the_switch() {
+    assert_joint_switch(60_000);
+}
+
+#[test]
+fn a_corrupt_device_postpones_a_switch_by_at_most_15_minutes() {
+    let mut scenario = create_scenario();
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(300);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    // It asks for chunks that do not exist, so its download never ends.
+    let firmware = TransferFirmware(|message| match message {
+        TransferMessage::Request { slot, version, .. } => {
+            vec![TransferMessage::Request { slot, version, index: u32::MAX }]
+        }
+        message => vec![message],
+    });
+    simulation.update_agent(NodeId(10), |agent, _| agent.set_outbound_filter(Box::new(firmware)));
+    pad_deployment(&mut deployment, 2000);
+    let version = submit_update(&mut simulation, &deployment, 0);
+    assert!(
+        !simulation.wait_until(890.0, |simulation| simulation.get_manifest_version(NodeId(0)) == version)
+    );
+    let has_switched = |simulation: &Simulation| {
+        (0..DEVICE_COUNT)
+            .all(|device| device == 10 || simulation.get_manifest_version(NodeId(device)) == version)
+    };
+    assert!(simulation.wait_until(70.0, has_switched));
+}

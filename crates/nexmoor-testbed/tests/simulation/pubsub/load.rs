@@ -1,7 +1,10 @@
 //! A tag at 5,000 updates a second.
 
 use nexmoor_core::NodeId;
+use nexmoor_core::archive::PartStatus;
+use nexmoor_core::wire::PartKey;
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::simulator::Simulation;
 
 use super::{PubsubRun, create_mesh};
 use crate::support::get_seeds;
@@ -185,4 +188,26 @@ fn superseded_values_do_not_queue_behind_an_exhausted_airtime_budget() {
 #[should_panic(expected = "bytes are pending; the limit is")]
 fn known_issue_superseded_values_queue_if_the_rounds_take_most_of_the_budget() {
     exhaust_airtime_budget(60, 0).wait_for_newest_values(3600.0);
+}
+
+#[test]
+fn publications_that_use_up_the_budget_of_their_relays_leave_a_recorder_its_airtime() {
+    let mut scenario = create_mesh(32, 0.0).add_readings(0, |_| vec![1.0]);
+    scenario.deployment.radio.duty_cycle_ppm = Some(30_000);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(300);
+    let simulation = Simulation::new(&scenario, 1).unwrap();
+    let mut run = PubsubRun { simulation, value_byte_count: 200, ..PubsubRun::new(&scenario, 1) };
+    (1..32).for_each(|publisher| run.add_subscription((0, publisher, "busy")));
+    let (mut holder, key) = (12, PartKey { cycle: 0, region: Some(PartKey::HEALTH_REGION) });
+    for step in 0..460 {
+        (1..32).for_each(|publisher| _ = run.publish_value(publisher, "busy"));
+        run.run_for(1.0);
+        if step >= 400 && holder < 16 {
+            let status = run
+                .simulation
+                .update_agent(NodeId(0), |agent, now| agent.poll_archive_part(now, NodeId(holder), key));
+            holder += u32::from(matches!(status, Some(PartStatus::Complete(_))));
+        }
+    }
+    assert_eq!(holder, 16, "the part of device {holder} has not arrived in 60 s");
 }
