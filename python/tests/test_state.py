@@ -127,17 +127,19 @@ def solve_centrally(cycles):
             balances_m3 = dict(ALLOTMENTS_M3)
         is_counted = numpy.array([cycle in cycles and node not in cycles[cycle] for node in GRAPH])
         factors = is_counted * ((previous_m - ZERO_AT_M) / (FULL_AT_M - ZERO_AT_M)).clip(0, 1)
-        shares_m3, balances = factors * DEMAND_M3, [balances_m3[farm] for farm in farms]
+        limits_m3 = numpy.outer([MINIMUM_M3, 2 * DEMAND_M3 - MINIMUM_M3], factors)
+        shares_m3, balances = numpy.clip(DEMAND_M3, *limits_m3), [balances_m3[farm] for farm in farms]
         for farm, balance_m3 in balances_m3.items():
             # A farm's balance is rounded down to a milliliter.
             cap_m3, is_member = numpy.floor(balance_m3 * 1e6 + 1e-3).clip(min=0) / 1e6, farms == farm
-            demands, minimums = shares_m3[is_member], factors[is_member] * MINIMUM_M3
+            minimums, maximums = limits_m3[:, is_member]
             if minimums.sum() > cap_m3:
                 shares_m3[is_member] = minimums * cap_m3 / minimums.sum()
-            elif demands.sum() > cap_m3:
-                prices = numpy.sort([0, *(demands - minimums)])[::-1]
-                totals = [numpy.maximum(demands - price, minimums).sum() for price in prices]
-                shares_m3[is_member] = numpy.maximum(demands - numpy.interp(cap_m3, totals, prices), minimums)
+            elif shares_m3[is_member].sum() > cap_m3:
+                # All devices have the same demand and price, so each gets one level within its own limits.
+                levels = numpy.sort([*minimums, *maximums])
+                totals = [numpy.clip(level, minimums, maximums).sum() for level in levels]
+                shares_m3[is_member] = numpy.clip(numpy.interp(cap_m3, totals, levels), minimums, maximums)
             balances_m3[farm] -= shares_m3[is_member].sum()
         inflows = INITIAL_HEAD_M / 2 + STORAGE_M2 * heads_m - shares_m3
         heads_m = numpy.linalg.solve(MATRIX + STORAGE_M2 * numpy.identity(len(GRAPH)), inflows)
