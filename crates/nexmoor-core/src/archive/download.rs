@@ -57,7 +57,7 @@ pub(crate) struct Downloads {
     used_times: [Duration; 3],
 }
 
-/// The kinds of parts that get equal shares of the requests, so that no backlog of one delays the others.
+/// The kinds of parts that share the requests, so that no backlog of one stops the others.
 #[derive(Clone, Copy)]
 enum Share {
     Health,
@@ -66,6 +66,11 @@ enum Share {
 }
 
 impl Share {
+    /// Returns the relative size. Only the rounds expire while they wait.
+    fn get_weight(self) -> u32 {
+        if matches!(self, Self::Rounds) { 4 } else { 1 }
+    }
+
     fn for_part(key: PartKey) -> Self {
         match key.region {
             Some(PartKey::HEALTH_REGION | PartKey::HEALTH_PAGE_REGION | PartKey::STEP_REGION) => Self::Health,
@@ -224,7 +229,7 @@ impl Downloads {
                 let share = Share::for_part(key) as usize;
                 let used_time = self.used_times[share];
                 self.used_times = self.used_times.map(|other| other.saturating_sub(used_time));
-                self.used_times[share] = interval;
+                self.used_times[share] = interval / Share::for_part(key).get_weight();
             }
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));
