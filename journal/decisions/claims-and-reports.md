@@ -38,7 +38,7 @@ An offer is reported only where the round would mislead: at an absent or accusin
 
 ## Where the copies are
 
-The figures are from the example `delivery_traffic`: `valley` with 1,000 devices, of which about 910 get a grant, on the ideal medium, seed 1, cycles 2 to 4.
+[Batches](report-batches.md) have since replaced this path in large meshes. The figures are from the former example `delivery_traffic`: `valley` with 1,000 devices, of which about 910 get a grant, on the ideal medium, seed 1, cycles 2 to 4.
 
 | replicas | kB that a device sends in a cycle, with valves | median time to the recorder | fullest replica after four cycles |
 | --- | --- | --- | --- |

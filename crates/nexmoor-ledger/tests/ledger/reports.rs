@@ -192,7 +192,7 @@ fn reports_go_on_while_no_replica_can_write_its_archive() {
     assert_eq!(list_volumes(&file, VALVE, 5), [1.0; 5]);
 }
 
-/// Its neighbors relay nothing for it meanwhile, and it reports more than its stored state keeps.
+/// It reports 600 times meanwhile.
 #[test]
 fn the_reports_of_a_device_with_corrupt_firmware_are_billed_in_their_cycles_after_its_repair() {
     let firmware = FaultKind::CorruptFirmware(FirmwareMode::Covert { relative_bias: 0.1 });
@@ -312,4 +312,25 @@ fn known_issue_a_device_that_is_retired_while_it_is_cut_off_is_never_billed() {
     simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
     record_interval(&mut simulation, &file, 480.0, 599.0);
     assert_eq!(sum_volumes(&file).delivered, 1.5, "the retired device is not billed");
+}
+
+#[test]
+#[should_panic(expected = "the confirmed report is not billed")]
+fn known_issue_a_disk_that_is_lost_before_the_next_binding_round_loses_its_report() {
+    let scenario = build_short_scenario(9, 4, 60.0).add_fault(FaultKind::WipeDisk, [VALVE.0], 61.0, 62.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(60.5);
+    simulation.report_delivery(VALVE, "outage", 0.5, NOW).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 62.0, 239.0);
+    assert_eq!(sum_volumes(&file).delivered, 0.5, "the confirmed report is not billed");
+}
+
+#[test]
+#[should_panic(expected = "the volume of a wrapped counter is accepted")]
+fn known_issue_a_volume_that_no_valve_can_deliver_is_accepted() {
+    let mut simulation = Simulation::new(&build_short_scenario(9, 1, 60.0), 1).unwrap();
+    simulation.run_until(20.0);
+    simulation.claim_cycle(VALVE, "id").unwrap().unwrap();
+    let reply = simulation.report_delivery(VALVE, "id", u32::MAX.into(), NOW).unwrap();
+    assert!(reply.is_err(), "the volume of a wrapped counter is accepted");
 }
