@@ -20,3 +20,11 @@ Single cycles differ from those with 12 bits by -3.8 to +3.7 s, so these few see
 Long tags for all would remove the short ones and their rules, and were not worth the further time in a large mesh.
 
 **Test.** `the_short_tag_of_a_false_input_never_matches_the_true_one`.
+
+## What the new timing exposed
+
+Two tests with one seed began to fail, and pass with tags of 12 and of 48 bits. I kept the width, since choosing it for a seed fixes nothing.
+
+- `corrupt_firmware::tolerates_huge_rounds`: the busiest honest device sends 401.7 kB, and the limit is 400. Of seeds 1 to 12, two exceed the limit with 12 bits (up to 711 kB), and four with 32 (up to 552 kB).
+  In three failing seeds the largest share is `Message::Configuration`: 259 to 652 messages of about 1 kB among 40 devices in one cycle. Whether those are repeated replacements or replies to hellos is not traced.
+- `no_device_fetches_the_outcome_of_an_iteration_at_the_usual_loss` counts two fetches. It has also failed and passed again with unrelated changes.
