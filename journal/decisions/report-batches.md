@@ -52,7 +52,7 @@ These are from the example `measure_billing`, with the real recorder at the devi
 | --- | --- |
 | 1,000 devices, 10 cycles | Each delivery was billed within one cycle of its own cycle's end. |
 | 4,000 devices, 10 cycles | 99.4% within one cycle, and all within 1.33. |
-| 4,000 devices, 52 cycles | At the end of each cycle, only deliveries of that cycle were unbilled. The run was ended there for lack of time. |
+| 4,000 devices, 62 cycles, with open claims held back | All 246,171 deliveries that were due were billed within one cycle. The rounds took 17.5 to 22.4 s. |
 | 4,000 devices, a farm of 94 cut off for an hour | Its outage water was billed within two cycles of its return. |
 | 4,000 devices, the recorder stopped for two hours | All 98,000 deliveries were billed in their own cycles, 70 minutes after its return. |
 | 1,000 devices, the recorder stopped for a day | All 288,000 deliveries were billed in their own cycles, 70 minutes after its return. |
