@@ -16,6 +16,16 @@ fn request_hello(runtime: &mut Runtime, index: usize) {
     runtime.environment.request_pass();
 }
 
+/// Fetches the proof of the neighbor at `index` from the manifest on, at most once in a round timeout. Each fetch draws
+/// further decisions, so a neighbor that adds a forged one to each could otherwise keep it going.
+pub(super) fn restart_fetch(runtime: &mut Runtime, index: usize) {
+    let (now, interval) = (runtime.environment.now, runtime.environment.timing.get_round_timeout());
+    if runtime.proof_fetch_times.get(&index).is_none_or(|time| now >= *time + interval) {
+        runtime.proof_fetch_times.insert(index, now);
+        runtime.fetched_proofs.insert(index, Chain::default());
+    }
+}
+
 /// Returns the round after which this device asks the neighbor at `index` for a configuration.
 pub(super) fn get_requested_round(runtime: &Runtime, index: usize) -> Round {
     let chain = runtime.fetched_proofs.get(&index).unwrap_or(runtime.get_chain());
