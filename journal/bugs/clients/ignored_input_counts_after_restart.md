@@ -9,6 +9,10 @@ Found by a model tester on real agents (`ignored_input_counts_after_restart`).
 **Fix.** The state has the mean of each ignored field, from the round that decides the command. Later values share other writes. The fallback on the stored input is gone.
 If a reading arrives while no mean is known, the agent replaces it after its first settled answer, and the input keeps its age.
 
+**The reverse case** (`repaired_sensor_stays_ignored`, found by a second model tester). The operator ran `--undo` while the device was off for the repair. Its disk still listed the field, so the boot's first reading, 0.05, counted as 0.25
+until the next one. The agent now keeps the replaced readings in memory until the boot's first settled means, and restores each that is no longer ignored. That boot's first round still counts the mean.
+`the_first_reading_of_a_boot_counts_if_the_device_was_off_while_the_operator_stopped_ignoring_it` fails without the fix.
+
 **What remains.** A wiped disk knows neither the list nor the mean. If a reading arrives before that boot's first round, that one round counts it.
 
 | option | why not |

@@ -29,17 +29,24 @@ pub(super) struct EqualReadings {
     count: u32,
 }
 
+/// The latest input, if it precedes this boot's first settled means. The disk's list of ignored fields may be outdated.
+#[derive(Clone)]
+struct UncheckedInput {
+    time: SubmissionTime,
+    /// The readings that a mean has replaced, by the name of the field.
+    replaced_readings: BTreeMap<String, f64>,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct SensorHistory {
     /// By the name of the field.
     readings: BTreeMap<String, EqualReadings>,
-    /// When the latest input was submitted, if it has a reading that this boot could not yet replace by a mean.
-    unchecked_time: Option<SubmissionTime>,
+    unchecked_input: Option<UncheckedInput>,
 }
 
 impl SensorHistory {
     pub fn handle_deletion(&mut self) {
-        self.unchecked_time = None;
+        self.unchecked_input = None;
     }
 }
 
@@ -62,22 +69,25 @@ impl Agent {
         self.find_settled_mean(field).or_else(|| stored_means.get(field).copied())
     }
 
-    /// Returns the valid input `readings` with the mean in each ignored field, and whether every sensor has a known mean.
-    fn replace_ignored_fields(&self, readings: &[f64]) -> (Vec<f64>, bool) {
-        let (mesh, mut values, mut has_all_means) = (self.get_mesh(), readings.to_vec(), true);
-        let workflow = &mesh.get_manifest().workflow;
-        for (index, field) in workflow.inputs.iter().enumerate() {
-            match self.find_mean(&field.name) {
-                Some(mean) if self.is_input_ignored(&field.name) => {
-                    values[index] = mean.clamp(field.minimum, field.maximum);
-                    if validate_input(mesh, self.get_node(), &values).is_err() {
-                        values[index] = readings[index];
-                    }
+    /// Returns the valid input `readings` with each field that `find_replacement` has a valid value for replaced.
+    fn replace_fields(&self, readings: &[f64], find_replacement: impl Fn(&str) -> Option<f64>) -> Vec<f64> {
+        let (mesh, mut values) = (self.get_mesh(), readings.to_vec());
+        for (index, field) in mesh.get_manifest().workflow.inputs.iter().enumerate() {
+            if let Some(value) = find_replacement(&field.name) {
+                values[index] = value.clamp(field.minimum, field.maximum);
+                if validate_input(mesh, self.get_node(), &values).is_err() {
+                    values[index] = readings[index];
                 }
-                mean => has_all_means &= mean.is_some() || workflow.find_mean_stage(&field.name).is_none(),
             }
         }
-        (values, has_all_means)
+        values
+    }
+
+    fn has_all_settled_means(&self) -> bool {
+        let workflow = &self.get_mesh().get_manifest().workflow;
+        let mut sensors =
+            workflow.inputs.iter().filter(|field| workflow.find_mean_stage(&field.name).is_some());
+        sensors.all(|field| self.find_settled_mean(&field.name).is_some())
     }
 
     /// Records the valid input `readings`, and returns the values to submit.
@@ -93,16 +103,23 @@ impl Agent {
                 self.sensors.readings.insert(field.name.clone(), equal_readings);
             }
         }
-        let (values, has_all_means) = self.replace_ignored_fields(readings);
+        let values = self
+            .replace_fields(readings, |field| self.find_mean(field).filter(|_| self.is_input_ignored(field)));
+        let has_all_means = self.has_all_settled_means();
         let Protocol { runtime, participant, .. } = &mut self.protocol;
         runtime.environment.now = now;
-        self.sensors.unchecked_time =
-            (!has_all_means).then(|| participant.client.get_submission_time(&runtime.environment));
+        self.sensors.unchecked_input = (!has_all_means).then(|| UncheckedInput {
+            time: participant.client.get_submission_time(&runtime.environment),
+            replaced_readings: (workflow.inputs.iter().zip(readings).zip(&values))
+                .filter(|((_, reading), value)| reading != value)
+                .map(|((field, reading), _)| (field.name.clone(), *reading))
+                .collect(),
+        });
         values
     }
 
     /// Keeps the means of the ignored fields on the disk, for a reading that precedes the next boot's first answer. If
-    /// the stored input has a reading from before its mean was known, the mean replaces it, and the input keeps its age.
+    /// the stored input precedes that answer, it is corrected to the current list of ignored fields, and keeps its age.
     pub(super) fn update_sensor_means(&mut self) {
         if !self.protocol.runtime.environment.events.iter().any(|event| matches!(event, Event::Answer(_))) {
             return;
@@ -121,12 +138,21 @@ impl Agent {
     }
 
     fn resubmit_unchecked_input(&mut self) -> Option<()> {
-        let (store, time) = (&self.protocol.runtime.store, self.sensors.unchecked_time?);
-        (!store.has_submission() && !store.has_write_failed()).then_some(())?;
+        let store = &self.protocol.runtime.store;
+        self.sensors.unchecked_input.as_ref()?;
+        (!store.has_submission() && !store.has_write_failed() && self.has_all_settled_means())
+            .then_some(())?;
         let reading = store.get_state().device.input.as_ref()?.reading.clone();
-        let (values, has_all_means) = self.replace_ignored_fields(reading.values.as_ref()?);
-        self.sensors.unchecked_time.take_if(|_| has_all_means)?;
-        (reading.values.as_ref() != Some(&values)).then_some(())?;
+        let stored_values = reading.values.as_ref()?;
+        let UncheckedInput { time, replaced_readings } = self.sensors.unchecked_input.take()?;
+        let values = self.replace_fields(stored_values, |field| {
+            match (replaced_readings.get(field), self.is_input_ignored(field)) {
+                (Some(reading), false) => Some(*reading),
+                (None, true) => self.find_mean(field),
+                _ => None,
+            }
+        });
+        (*stored_values != values).then_some(())?;
         let id = self.protocol.participant.client.allocate_input_id();
         let input = Input { id, reading: Reading::new(Some(values), reading.submitted_s) };
         self.protocol.runtime.store.submit_input(input, time);

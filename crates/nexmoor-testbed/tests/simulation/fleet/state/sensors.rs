@@ -98,6 +98,22 @@ fn a_wiped_device_replaces_an_ignored_reading_after_its_first_round() {
     assert!((levels.last().unwrap() - 4.0).abs() < 1e-2, "{levels:?}");
 }
 
+#[test]
+fn the_first_reading_of_a_boot_counts_if_the_device_was_off_while_the_operator_stopped_ignoring_it() {
+    let mut simulation = Simulation::new(&Scenario::new(create_deployment()), 1).unwrap();
+    run_cycles(&mut simulation, 2);
+    simulation.submit_suspension(NodeId(1), vec!["5:level".into()]).unwrap();
+    assert!(run_cycles(&mut simulation, 3).0 > 4.0);
+    add_fault(&mut simulation, FaultKind::Crash, 5, 3.0 * PERIOD_S);
+    simulation.run_for(1.0);
+    simulation.submit_suspension(NodeId(1), Vec::new()).unwrap();
+    simulation.run_for(3.0 * PERIOD_S - 0.9999);
+    simulation.submit_input(NodeId(5), &[9.0, 1.0]).unwrap();
+    simulation.run_for(3.0 * PERIOD_S);
+    let answer = &simulation.get_agent(NodeId(5)).unwrap().get_answers()[0];
+    assert_eq!((answer.reason, answer.counted_input.as_ref().unwrap()[0]), (None, 9.0));
+}
+
 /// See `journal/bugs/clients/ignored_input_counts_after_restart.md`.
 #[test]
 #[should_panic(expected = "the ignored reading has counted")]
