@@ -126,10 +126,8 @@ pub fn build_plan(
         stages = registry.build_stages(&mesh).map_err(locate)?;
     }
     let (manifest, running) = (mesh.get_manifest(), deployment.running_manifest.as_ref().or(previous));
-    if let Some(running) = running {
-        let mut losses = manifest.list_losses(running, &[]);
-        losses.extend(state::list_ended_elements((&mesh, &stages), running, registry)?);
-        manifest.check_consent(running, losses).map_err(|error| PlanError::new(error.to_string()))?;
+    if let Some((running, previous)) = running.zip(previous) {
+        state::check_losses((&mesh, &stages), [running, previous], registry)?;
     }
     for (spec, notes) in manifest.workflow.stages.iter().zip(&mut stage_notes) {
         notes.extend(state::describe_state(manifest, spec, running));

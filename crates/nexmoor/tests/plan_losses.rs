@@ -3,12 +3,13 @@
 use std::fs;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nexmoor_agent::{DeviceDirectory, read_operator_key};
 use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::{Algorithm, Factory, SettingError};
 use nexmoor_core::{Manifest, Mesh};
-use nexmoor_plan::{Deployment, KeySource, build_plan, parse_workflow};
+use nexmoor_plan::{Deployment, KeySource, Plan, build_plan, parse_workflow};
 use tempfile::TempDir;
 
 const STAGES: &str = r#"
@@ -139,7 +140,9 @@ fn the_report_has_each_allotment_with_its_next_reset() {
 #[test]
 fn a_renamed_group_keeps_its_parameter_name_or_needs_consent() {
     let project = Project::with_allotment();
-    project.replace_text("nodes.csv", "North", "Norte");
+    project.replace_text("nodes.csv", "North", "NORTH");
+    project.assert_planned("--dry-run", "state: continues from manifest 1;");
+    project.replace_text("nodes.csv", "NORTH", "Norte");
     for parameter in ["", "cap_farm_norte"] {
         project.write_caps("caps.csv", &[&format!("Norte,5,20,never,{parameter}"), "South,none,none,,"]);
         let options = "--accept-loss allotment_farm_north --accept-loss cap_farm_north";
@@ -236,6 +239,60 @@ fn a_plan_is_compared_with_the_stated_running_version() {
     project.write_caps("caps.csv", &["North,5,20,never,", "South,none,none,,"]);
     project.run_checked("", 1, "allotment_farm_south ends");
     project.assert_planned("--running-version 1", "state: continues from manifest 1;");
+}
+
+#[test]
+fn the_consent_of_a_plan_that_never_ran_covers_only_its_own_change() {
+    let project = Project::with_allotment();
+    project.replace_text("workflow.toml", "\"demand\"\nminimum = 0", "\"demand\"\nminimum = 1");
+    project.assert_planned("--drop-inputs", "Accepted losses: inputs");
+    project.assert_planned("--running-version 1 --dry-run", "Accepted losses: inputs");
+    project
+        .write_file("workflow.toml", &STAGES.replace("\"reserve\"\nminimum = 0", "\"reserve\"\nminimum = 2"));
+    project.run_checked("--running-version 1", 1, "version 1 has stored:\n  inputs may stop counting");
+    project.assert_planned("--running-version 1 --drop-inputs", "Accepted losses: inputs");
+}
+
+#[test]
+fn restored_allotments_keep_their_stage_beside_another_allocation() {
+    let project = Project::with_allotment();
+    project.write_file("workflow.toml", &format!("{STAGES}{SECOND_ALLOCATION}"));
+    project.write_caps("second.csv", &["North,none,none,,", "South,none,3,never,"]);
+    project.assert_planned("", "Wrote mesh");
+    let running = project.read_manifest();
+    for name in ["caps.csv", "second.csv"] {
+        project.write_caps(name, &["North,none,none,,", "South,none,none,,"]);
+    }
+    project.assert_planned("--accept-loss balance --accept-loss second_balance", "Wrote mesh");
+    project.write_caps("second.csv", &["North,none,none,,", "South,none,3,never,"]);
+    project.assert_planned("", "Wrote mesh");
+    project.write_caps("caps.csv", &["North,5,20,yearly 04-01,", "South,none,none,,"]);
+    project.assert_planned("", "Wrote mesh");
+    assert_eq!(project.read_manifest().list_losses(&running, &[]), []);
+}
+
+#[test]
+fn the_initial_values_have_the_time_of_the_latest_plan() {
+    let (registry, mut plans) = (nexmoor::build_registry(), Vec::<Plan>::new());
+    let stage = "[[parameter]]\nname = 'north'\n[[stage]]\nname = 'usage'\nprocessor = 'allotment'\n\
+                 allocation = 'allocation'\ngroups = [['north', ['0'], 'daily']]\n";
+    for (time_s, stage) in [(100, stage), (200, stage), (300, ""), (400, stage)] {
+        let workflow = parse_workflow(&(STAGES.replace("caps = \"caps.csv\"", "") + stage)).unwrap();
+        let deployment = Deployment {
+            unix_time: Some(Duration::from_secs(time_s)),
+            accepted_losses: vec!["usage".into()],
+            ..Deployment::from_edges(2, [(0, 1)], workflow)
+        };
+        let keys = plans.last().map_or(KeySource::Seeded(1), |plan| KeySource::Previous {
+            operator_key: &plan.operator_key,
+            manifest: plan.mesh.get_manifest(),
+            replaced: &[],
+        });
+        plans.push(build_plan(&deployment, &registry, keys).unwrap());
+    }
+    let histories = plans.iter().flat_map(|plan| plan.mesh.get_manifest().workflow.list_state_histories());
+    let starts = Vec::from_iter(histories.map(|(_, history)| (history.first_manifest, history.first_time_s)));
+    assert_eq!(starts, [(1, Some(100)), (1, Some(200)), (1, Some(400))]);
 }
 
 #[test]
@@ -383,6 +440,15 @@ fn initial_heads_without_a_column_of_storage_are_refused() {
     let project = Project::with_aquifer();
     project.replace_text("recharge.csv", "storage_m2", "Storage (ft2)");
     project.run_checked("--accept-loss groundwater", 1, "initial_head_m needs a column storage_m2");
+}
+
+#[test]
+fn a_stage_may_read_the_initial_heads_by_its_own_setting() {
+    let project = Project::with_aquifer();
+    project
+        .write_file("recharge.csv", "node_id,recharge,initial_head_m\na,10,30\nb,10,29\nc,10,28\nd,10,27\n");
+    let initial = "groundwater.initial={vector_file='recharge.csv',column='initial_head_m'}";
+    project.assert_planned(&format!("--set {initial} --set groundwater.storage=2500"), "state: continues");
 }
 
 #[test]

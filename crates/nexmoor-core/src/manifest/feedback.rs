@@ -13,7 +13,7 @@ use super::{Manifest, Setting, StageSpec, Workflow};
 pub struct StateHistory {
     /// The version of the manifest whose initial values began the state.
     pub first_manifest: u32,
-    /// The Unix time of that manifest's plan, at which the initial values were current. Only `nexmoor plan` records it.
+    /// The Unix time of the latest plan, at which its initial values were current. Only `nexmoor plan` records it.
     pub first_time_s: Option<u64>,
     /// What `first_manifest` was before any [`StageSpec::STATE_VERSION_KEY`] was raised.
     pub original_manifest: u32,

@@ -4,7 +4,9 @@ use std::time::SystemTime;
 
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
+use nexmoor_core::manifest::{
+    Loss, OperatorCertificate, SignedManifest, UnacceptedLosses, VERSIONS_PER_GENERATION,
+};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key, issue_aggregation_keys};
 use crate::lineage::{build_available_lineage, list_forgotten_devices};
@@ -24,7 +26,7 @@ pub struct RunningState {
     pub unconfirmed_manifest: Option<Manifest>,
     /// The names of the devices that are down.
     pub unavailable: Vec<String>,
-    /// The names of the [losses](nexmoor_core::manifest::Loss) since `manifest` that the operator accepts.
+    /// The names of the [losses](Loss) since `manifest` that the operator accepts.
     pub accepted_losses: Vec<String>,
 }
 
@@ -144,15 +146,45 @@ fn issue_daily_key(
     manifest.delegation.retained_signatures.clear();
     manifest.lineage.ancestry.accept_losses(running.accepted_losses.iter().cloned(), manifest.version);
     // An agent refuses any other rotation from an older copy, with a remedy that loses nothing.
-    if let Some(running) = running.manifest.as_ref().filter(|_| new_epoch.is_some()) {
-        manifest.check_losses(running, &[]).map_err(|error| {
-            PlanError::new(format!(
-                "{error}. If you have signed version {} yourself, save `GET /v1/archive/manifest` as manifest.bin in the \
-                 plan directory instead, and rotate again",
-                running.version
-            ))
-        })?;
+    if let Some(earlier) = running.manifest.as_ref().filter(|_| new_epoch.is_some() || running.is_ancestor) {
+        check_losses(&manifest, previous, earlier, running.is_ancestor)?;
     }
     let signed_manifest = sign_manifest(&manifest, operator_key)?;
     Ok(Rotation { signed_manifest, issued_keys: vec![(KeyRole::Daily, daily_key)] })
+}
+
+/// Refuses a rotation that loses or resets anything of `running` without its own consent. It copies `previous`, which
+/// the operator may have abandoned.
+fn check_losses(
+    manifest: &Manifest,
+    previous: &Manifest,
+    running: &Manifest,
+    is_ancestor: bool,
+) -> Result<(), PlanError> {
+    let mut losses = manifest.list_losses(running, &[]);
+    for (index, history) in running.workflow.list_state_histories() {
+        let name = &running.workflow.stages[index].name;
+        let mut stages = manifest.workflow.stages.iter();
+        if !stages.any(|stage| stage.name == *name && stage.continues_series(history.first_manifest))
+            && losses.iter().all(|loss| loss.name != *name)
+        {
+            let cause = format!("the state of stage {name} begins with the initial values");
+            losses.push(Loss { name: name.clone(), cause });
+        }
+    }
+    let Err(error) = manifest.check_consent(previous, losses) else { return Ok(()) };
+    let remedy = match is_ancestor {
+        true => format!(
+            "The rotation includes version {}, which the mesh has not run. Submit that plan first, or plan the running \
+             version's files again,",
+            previous.version
+        ),
+        false => format!(
+            "If you have signed version {} yourself, save `GET /v1/archive/manifest` as manifest.bin in the plan \
+             directory instead,",
+            running.version
+        ),
+    };
+    let error = UnacceptedLosses { earlier_version: running.version, ..error };
+    Err(PlanError::new(format!("{error}. {remedy} and rotate again")))
 }

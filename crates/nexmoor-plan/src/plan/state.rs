@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::feedback::compute_layout_hash;
-use nexmoor_core::manifest::{Loss, Manifest, Setting, StageSpec, StateHistory, list_allotments};
+use nexmoor_core::manifest::{
+    Loss, Manifest, Setting, StageSpec, StateHistory, UnacceptedLosses, list_allotments,
+};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError, Settings};
 
 use crate::PlanError;
@@ -83,9 +85,12 @@ pub(super) fn list_histories(
         let (state_version, layout_hash) =
             (state_version.unwrap_or(0), compute_layout_hash(mesh, (spec, &**algorithm))?);
         let earlier = earlier_histories.get(&(spec.name.clone(), spec.get_state_kind())).copied();
+        // A mesh that lacks the state takes the initial values of this plan, also if an earlier one began the history.
+        let first_time_s = unix_time.map(|time| time.as_secs());
+        let earlier = earlier.map(|history| StateHistory { first_time_s, ..history });
         let new = StateHistory {
             first_manifest: *version,
-            first_time_s: unix_time.map(|time| time.as_secs()),
+            first_time_s,
             original_manifest: earlier.map_or(*version, |history| history.original_manifest),
             state_version,
             layout_manifest: *version,
@@ -136,9 +141,32 @@ pub(super) fn record_histories(
     manifest.lineage.ancestry.ended_states = ended_states;
 }
 
+/// Refuses each loss since `running` that lacks consent. The consent of an earlier plan holds only for a loss that
+/// the step from `previous` does not add to.
+pub(super) fn check_losses(
+    (mesh, stages): (&Mesh, &[Arc<dyn Algorithm>]),
+    [running, previous]: [&Manifest; 2],
+    registry: &Registry,
+) -> Result<(), PlanError> {
+    let manifest = mesh.get_manifest();
+    let list_losses = |earlier| {
+        let ended_elements = list_ended_elements((mesh, stages), earlier, registry)?;
+        Ok::<_, PlanError>([manifest.list_losses(earlier, &[]), ended_elements].concat())
+    };
+    let latest_losses = list_losses(previous)?;
+    let losses =
+        if running.version == previous.version { latest_losses.clone() } else { list_losses(running)? };
+    let (added, inherited) =
+        losses.into_iter().partition(|loss| latest_losses.iter().any(|latest| latest.name == loss.name));
+    (manifest.check_consent(previous, added).and_then(|()| manifest.check_consent(running, inherited)))
+        .map_err(|error| {
+            PlanError::new(UnacceptedLosses { earlier_version: running.version, ..error }.to_string())
+        })
+}
+
 /// Lists the stages of custom processors that continue their state of `previous` without some of its elements, other than
 /// those of retired devices. Only such a processor knows its keys, so [`Manifest::list_losses`] cannot.
-pub(super) fn list_ended_elements(
+fn list_ended_elements(
     (mesh, stages): (&Mesh, &[Arc<dyn Algorithm>]),
     previous: &Manifest,
     registry: &Registry,

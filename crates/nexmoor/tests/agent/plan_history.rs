@@ -160,6 +160,30 @@ async fn a_rotation_of_the_operator_key_from_a_backup_resets_a_state_only_with_c
 }
 
 #[tokio::test]
+async fn a_rotation_carries_out_the_loss_of_a_plan_that_never_ran_only_with_its_own_consent() {
+    let (mesh, agents) = start_exhausted_mesh().await;
+    for (amount, option) in [("2", "--set balance.state_version=1"), ("none", "--accept-loss balance")] {
+        write_allotment(&mesh, amount);
+        mesh.run_checked(&format!("plan . --out plan {option}"), 0, "Wrote plan");
+        for key in ["daily", "operator"] {
+            run_at_agent(
+                &mesh,
+                &agents[0],
+                &format!("rotate-key {key} plan"),
+                1,
+                "with --accept-loss balance",
+            );
+        }
+    }
+    mesh.copy_directory("plan", "copy");
+    run_at_agent(&mesh, &agents[0], "rotate-key daily copy --accept-loss balance", 0, "version 4");
+    write_allotment(&mesh, &ALLOTMENT.to_string());
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    run_at_agent(&mesh, &agents[0], "rotate-key daily plan", 0, "version 5");
+    assert_balance(&mesh, &agents, "plan", 5, 0.0).await;
+}
+
+#[tokio::test]
 async fn a_rotation_that_restores_an_allotment_which_a_stolen_key_has_ended_does_not_refill_it() {
     let (mesh, agents) = start_exhausted_mesh().await;
     write_allotment(&mesh, "none");

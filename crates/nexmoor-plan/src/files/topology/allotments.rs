@@ -1,5 +1,7 @@
 //! The columns of caps.csv that limit a group's total over many cycles.
 
+use std::path::PathBuf;
+
 use nexmoor_core::manifest::{Manifest, ParameterField, Recurrence, Setting, StageSpec};
 
 use super::caps::NO_CAP;
@@ -40,12 +42,14 @@ pub(super) fn read_allotment(
 }
 
 /// Returns the stage that keeps the balances of `groups`. It takes over the settings `balance.KEY` of `allocation`, which is
-/// one of `allocation_count` such stages. The name identifies the stored usage, so it stays as in the `previous` plan.
+/// one of `allocation_count` such stages. The name identifies the stored usage, so it stays as in the `previous` plan, or
+/// as in an ancestor if `previous` has ended that stage. `other_stages` are those that this plan has built so far.
 pub(super) fn build_balance_stage(
     allocation: &mut StageSpec,
     allocation_count: usize,
     groups: Vec<Setting>,
     previous: Option<&Manifest>,
+    other_stages: &[(PathBuf, StageSpec)],
 ) -> StageSpec {
     let names = [BALANCE_STAGE.into(), format!("{}_{BALANCE_STAGE}", allocation.name)];
     let previous_name =
@@ -54,7 +58,12 @@ pub(super) fn build_balance_stage(
                 && stage.settings.get("allocation") == Some(&Setting::Text(allocation.name.clone()));
             is_same.then_some(&stage.name)
         });
-    let name = previous_name.unwrap_or(&names[usize::from(allocation_count > 1)]).clone();
+    let ended_name = names.iter().rev().find(|name| {
+        let key = (name.to_string(), "allotment".into());
+        previous.is_some_and(|manifest| manifest.lineage.ancestry.ended_states.contains_key(&key))
+            && other_stages.iter().all(|(_, stage)| stage.name != **name)
+    });
+    let name = previous_name.or(ended_name).unwrap_or(&names[usize::from(allocation_count > 1)]).clone();
     let prefix = format!("{BALANCE_STAGE}.");
     let moved = allocation.settings.extract_if(.., |key, _| key.starts_with(&prefix));
     let own = [

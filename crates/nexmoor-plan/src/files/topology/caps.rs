@@ -97,7 +97,8 @@ impl Topology<'_> {
             }
             stage.settings.insert("caps".into(), Setting::List(caps));
             if !allotments.is_empty() {
-                balance_stages.push((path, build_balance_stage(stage, stage_count, allotments, previous)));
+                let balances = build_balance_stage(stage, stage_count, allotments, previous, &balance_stages);
+                balance_stages.push((path, balances));
             }
         }
         let first_balance_index = workflow.stages.len();

@@ -19,6 +19,8 @@ pub(super) struct Constant {
     pub valid_ranges: Option<Vec<f64>>,
     /// The columns `storage_m2` and `initial_head_m` of a transient system.
     pub transient: Option<[Vec<f64>; 2]>,
+    /// Whether the file has `initial_head_m` without `storage_m2`.
+    pub has_unread_initial_heads: bool,
     /// Whether the lines name only devices, in another order than nodes.csv.
     pub has_other_order: bool,
     /// By how much the linear system may differ from the model that it was imported from.
@@ -82,12 +84,7 @@ pub(super) fn read_constant(
                 .into(),
         ));
     }
-    if !is_transient && header.has_column(TRANSIENT_COLUMNS[1]) {
-        return Err(header.build_error(
-            "the column initial_head_m needs a column storage_m2, in square meters; rename that column, or remove \
-             initial_head_m for a steady aquifer".into(),
-        ));
-    }
+    let has_unread_initial_heads = !is_transient && header.has_column(TRANSIENT_COLUMNS[1]);
     drop(header);
     let table = match is_by_row {
         true => read_table(if has_names { &keys } else { &keys[1..] })?,
@@ -155,6 +152,7 @@ pub(super) fn read_constant(
         values,
         valid_ranges: has_limit.then(|| ranges.into_flattened()),
         transient: is_transient.then_some([storage, initial]),
+        has_unread_initial_heads,
         has_other_order,
         head_tolerance_m,
     })

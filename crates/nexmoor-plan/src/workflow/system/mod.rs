@@ -197,16 +197,29 @@ impl SystemReader<'_> {
         }
         if let Some((name, column)) = &files.constant {
             let path = find_input_file(self.directory, name)?;
-            let Constant { values, valid_ranges, transient, has_other_order, head_tolerance_m } =
-                read_constant(
-                    self.reader,
+            let Constant {
+                values,
+                valid_ranges,
+                transient,
+                has_unread_initial_heads,
+                has_other_order,
+                head_tolerance_m,
+            } = read_constant(
+                self.reader,
+                &path,
+                column,
+                if wells.is_some() { self.devices } else { &pumps },
+                wells.as_ref(),
+                row_count,
+                periods,
+            )?;
+            if has_unread_initial_heads && !spec.settings.contains_key(StageSpec::INITIAL_KEY) {
+                return Err(PlanError::from_file(
                     &path,
-                    column,
-                    if wells.is_some() { self.devices } else { &pumps },
-                    wells.as_ref(),
-                    row_count,
-                    periods,
-                )?;
+                    "the column initial_head_m needs a column storage_m2, in square meters; rename that column, or \
+                     remove initial_head_m for a steady aquifer",
+                ));
+            }
             if is_order_assumed && has_other_order {
                 return Err(refuse_order(&format!("{name} lists the devices in another order")));
             }
