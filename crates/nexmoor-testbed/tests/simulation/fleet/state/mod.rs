@@ -109,13 +109,17 @@ fn list_binding_answers(simulation: &Simulation) -> impl Iterator<Item = (usize,
 struct Run {
     simulation: Simulation,
     bound_cycles: BTreeSet<usize>,
+    has_iteration: bool,
 }
 
 impl Run {
     fn new(scenario: &Scenario, seed: u64) -> Self {
         let simulation = Simulation::new(scenario, seed).unwrap();
         assert!(simulation.get_mesh().get_regions().len() > 1);
-        Self { simulation, bound_cycles: BTreeSet::new() }
+        let method =
+            scenario.deployment.workflow.stages.iter().find_map(|stage| stage.settings.get("method"));
+        let has_iteration = method.is_some_and(|method| *method != Setting::Text("direct".into()));
+        Self { simulation, bound_cycles: BTreeSet::new(), has_iteration }
     }
 
     /// Runs until `offset_s` into `cycle`.
@@ -139,6 +143,7 @@ impl Run {
             (vec![INITIAL_HEAD; ROW_COUNT], Arc::from([]), BTreeMap::new());
         // Curtailment reads the heads of the last binding round.
         let mut bound_heads = heads.clone();
+        let mut may_be_deferred = false;
         let mut cycles = self.bound_cycles.range(first_cycle..).copied();
         let first = cycles.next().expect("no cycle has had a binding round");
         for cycle in first..=cycles.next_back().unwrap_or(first) {
@@ -146,7 +151,12 @@ impl Run {
             let answers = Vec::from_iter(answers.map(|(_, answer)| answer));
             suspended = answers.first().map_or(suspended, |answer| answer.suspended.clone());
             // Nothing is allocated in the round that completes a deferred step.
-            let is_allocated = self.bound_cycles.contains(&cycle) && self.count_pending_devices(cycle) == 0;
+            let is_pending = self.count_pending_devices(cycle) > 0;
+            assert!(
+                may_be_deferred || !is_pending,
+                "cycle {cycle} is state_pending without an abandoned iteration"
+            );
+            let is_allocated = self.bound_cycles.contains(&cycle) && !is_pending;
             let shares = Vec::from_iter((0..ROW_COUNT).map(|row| {
                 f64::from(is_allocated && !suspended.contains(&NodeId(row as u32)))
                     * get_demand(row)
@@ -155,6 +165,7 @@ impl Run {
             heads = solve_step(&heads, &shares);
             if self.bound_cycles.contains(&cycle) {
                 bound_heads.clone_from(&heads);
+                may_be_deferred = self.has_iteration && !is_pending;
             }
             let mut settled = BTreeSet::new();
             for answer in answers.into_iter().filter(|answer| answer.reason.is_none()) {
