@@ -18,6 +18,8 @@ The last is the only one that is exact, since nothing is allocated that the stat
 
 My first version recorded the step only in binding rounds. That misses clocks which were ahead for longer than their error: they return into cycles that are used, so no round binds until they have passed the state's time, and the heads settle wrong. Every round's header now carries the step, and a repeated cycle gets a round for that purpose.
 
+A model tester then found three ways in which this stopped the water for good without need: [an exact correction](../bugs/state/exact_correction_stops_irrigation.md), [a late one](../bugs/state/late_correction_stops_irrigation.md) and [an allotment's later resets](../bugs/state/allotment_stays_stopped_after_resets.md).
+
 A round that binds nothing has a time that a corrupt site can shift by two round timeouts. So it records only a step of over three, and a smaller one into used cycles goes unnoticed.
 
 ## Gaps

@@ -56,7 +56,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         ),
         Reason::ClockBehindState => (
             "The clocks have stepped back behind the time of a stored state. Either they are behind now, or they were ahead.",
-            "If the clocks are wrong, set them, and the state continues. If they are right, the state includes time that never \
+            "If the clocks are wrong, set them. If this reason remains, the state may include time that never \
              passed: write the true state into the initial values of the stage that the detail names and raise its \
              state_version, or keep its values with a new epoch.",
         ),

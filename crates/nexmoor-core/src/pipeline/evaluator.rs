@@ -5,7 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use super::state_time::has_timed_state;
+use super::state_time::{find_clock_error, has_timed_state};
 use crate::environment::Environment;
 use crate::feedback::RegionState;
 use crate::ids::collect_unique_ids;
@@ -249,6 +249,8 @@ impl Evaluator {
         let (mesh, Some(StageState::Done(result))) = (&environment.mesh, self.stages.get(stage_index)) else {
             return Err(StageError::new(Reason::WaitingForUpstream, "an upstream stage has not finished"));
         };
+        let context = self.get_context(mesh);
+        find_clock_error(environment, &context, stage_index).map_or(Ok(()), Err)?;
         let (member, no_details) = (build_member()?, Ok(Payload::default()));
         let cell_result = self
             .cell_results
@@ -256,8 +258,7 @@ impl Evaluator {
             .unwrap_or(&no_details)
             .as_ref()
             .map_err(Clone::clone)?;
-        let estimate =
-            environment.stages[stage_index].evaluate(&self.get_context(mesh), result, cell_result, &member);
+        let estimate = environment.stages[stage_index].evaluate(&context, result, cell_result, &member);
         sanitize_result(estimate, |estimate| {
             estimate.values.iter().all(|value| value.is_finite())
                 && estimate.absolute_error >= 0.0

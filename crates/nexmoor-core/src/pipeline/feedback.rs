@@ -5,7 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::evaluator::Evaluator;
-use super::state_time::{find_contradicted_cycle, has_timed_state};
+use super::state_time::{find_clock_error, find_retained_step, has_timed_state};
 use crate::environment::Environment;
 use crate::feedback::{Elements, RegionState, Series, label_values};
 use crate::stage::{FinishedDevice, Payload, StageError, StateTime, Stateful};
@@ -102,22 +102,27 @@ impl FinishedRegion<'_> {
         let Self { environment, evaluator, omitted, .. } = self;
         let (mesh, context) = (&*environment.mesh, evaluator.get_context(&environment.mesh));
         let time = context.get_state_time(stage_index);
+        let backward_step = find_retained_step(environment, &context, stage_index);
         if let (StageState::Done(result), false) =
             (&evaluator.stages[stage_index], omitted.contains(&stage_index))
         {
             let cycle = time.map_or(cycle, |time| time.cycle.max(cycle));
-            return Some(StateTime::new(cycle, stage.bound_error(&context, result)));
+            return Some(StateTime {
+                backward_step,
+                ..StateTime::new(cycle, stage.bound_error(&context, result))
+            });
         }
         // Nothing was allocated unless every upstream stage has a result.
         let mut upstream = mesh.get_manifest().workflow.stages[stage_index].get_upstream_indexes();
         let has_values = upstream
             .all(|index| omitted.contains(&index) || matches!(evaluator.stages[index], StageState::Done(_)));
         let is_deferred = has_values && (omitted.contains(&stage_index) || stage.completes_deferred_rounds());
-        (is_deferred && find_contradicted_cycle(environment, &context, stage_index).is_none())
-            .then_some(())?;
+        let can_advance =
+            backward_step.is_some() || find_clock_error(environment, &context, stage_index).is_none();
+        (is_deferred && can_advance).then_some(())?;
         let time = time.unwrap_or(StateTime::new(cycle.saturating_sub(1), 0.0));
         let deferred_cycle = time.deferred_cycle.or(stage.completes_deferred_rounds().then_some(cycle));
-        Some(StateTime { deferred_cycle, ..time })
+        Some(StateTime { deferred_cycle, backward_step: backward_step.or(time.backward_step), ..time })
     }
 
     /// Returns the state of the stage at `stage_index` after the round, or `None` if it is lost.

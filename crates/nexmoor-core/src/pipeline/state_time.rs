@@ -1,12 +1,12 @@
 //! Compares each round's time with that of the stored states, and stops the stages that cannot use a state at that time.
 //!
-//! Invariant: no state advances, and nothing is allocated that it would have to include, while the clocks contradict it.
+//! Invariant: no answer settles on a state that the clocks contradict, and nothing is allocated that it cannot include.
 
 use alloc::format;
 
 use crate::Reason;
 use crate::environment::Environment;
-use crate::stage::{Context, StageError, StateTime};
+use crate::stage::{BackwardStep, Context, StageError, StateTime};
 use crate::time::Duration;
 use crate::wire::{StateHeader, StateStatus};
 
@@ -48,7 +48,7 @@ pub(super) fn observe_time(
 }
 
 /// Returns the cycle of the state of the stage at `stage_index`, if the clocks contradict it in a way that matters to that stage.
-pub(super) fn find_contradicted_cycle(
+fn find_contradicted_cycle(
     environment: &Environment,
     context: &Context<'_>,
     stage_index: usize,
@@ -62,7 +62,44 @@ pub(super) fn find_contradicted_cycle(
             (cycles[0] < cycles[1]).then_some(cycles)?
         }
     };
-    stage.distinguishes_cycles(context.mesh, cycles).then_some(cycles[1])
+    stage.distinguishes_cycles(context, cycles).then_some(cycles[1])
+}
+
+/// Returns why the values of the stage at `stage_index` are partial, if the clocks contradict its state.
+pub(super) fn find_clock_error(
+    environment: &Environment,
+    context: &Context<'_>,
+    stage_index: usize,
+) -> Option<StageError> {
+    let cycle = find_contradicted_cycle(environment, context, stage_index)?;
+    let name = &context.mesh.get_manifest().workflow.stages[stage_index].name;
+    let step = context.get_state_time(stage_index).and_then(|time| time.backward_step);
+    let message = if step.is_some_and(|step| step.is_permanent()) {
+        format!(
+            "the clocks stepped back behind the state of stage {name} and have reached its time again, so setting them \
+             does not continue it"
+        )
+    } else {
+        let time_s = context.mesh.get_policy().get_cycle_start(cycle).as_secs();
+        format!("the clocks have stepped back behind the state of stage {name}, of Unix time {time_s}")
+    };
+    Some(StageError::new(Reason::ClockBehindState, message))
+}
+
+/// Returns the permanent step that the state of the stage at `stage_index` keeps while it advances in this round. Its values
+/// stay partial, but it can include further shares, so its upstream stages need not wait.
+///
+/// A stage that evaluates others is excepted, since those read it.
+pub(super) fn find_retained_step(
+    environment: &Environment,
+    context: &Context<'_>,
+    stage_index: usize,
+) -> Option<BackwardStep> {
+    let (time, cycle) = (context.get_state_time(stage_index)?, context.cycle?);
+    let step = time.backward_step.filter(|step| step.is_permanent() && cycle > time.get_latest_cycle())?;
+    find_contradicted_cycle(environment, context, stage_index)?;
+    let stage = environment.stages[stage_index].get_state()?;
+    stage.list_evaluated_stages().is_empty().then_some(BackwardStep { latest_cycle: cycle, ..step })
 }
 
 /// Returns why the stage at `stage_index` cannot run at this round's time, given the time of a state that it keeps, reads
@@ -83,14 +120,14 @@ pub(super) fn find_time_error(
                 .chain(stage.list_evaluated_stages())
                 .any(|source| source == stage_index)
         };
-        if let Some(cycle) = find_contradicted_cycle(environment, context, index)
-            && (index == stage_index || is_reader || is_source())
+        let is_affected = || match find_retained_step(environment, context, index) {
+            Some(_) => workflow.stages[stage_index].get_upstream_indexes().any(|upstream| upstream == index),
+            None => index == stage_index || is_source(),
+        };
+        if let Some(error) = find_clock_error(environment, context, index)
+            && (is_reader || is_affected())
         {
-            let time_s = context.mesh.get_policy().get_cycle_start(cycle).as_secs();
-            let message = format!(
-                "the clocks have stepped back behind the state of stage {name}, of Unix time {time_s}"
-            );
-            return Some(StageError::new(Reason::ClockBehindState, message));
+            return Some(error);
         }
         let cycle = context.get_state_time(index)?.deferred_cycle.filter(|_| is_reader)?;
         let message = format!("the state of stage {name} does not include cycle {cycle} yet");

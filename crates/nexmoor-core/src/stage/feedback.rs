@@ -135,9 +135,9 @@ pub trait Stateful: Send + Sync {
         0.0
     }
 
-    /// Returns whether the stage's result depends on which of two `cycles` is the present one. It is then partial while the
-    /// clocks contradict its state by that much.
-    fn distinguishes_cycles(&self, _mesh: &Mesh, _cycles: [u64; 2]) -> bool {
+    /// Returns whether the stage's result in the round of `context` depends on which of two `cycles`, the earlier first, its
+    /// state dates from. It is then partial while the clocks contradict its state by that much.
+    fn distinguishes_cycles(&self, _context: &Context<'_>, _cycles: [u64; 2]) -> bool {
         true
     }
 

@@ -24,8 +24,15 @@ pub struct BackwardStep {
     pub earliest_cycle: u64,
     /// The cycle of the latest round.
     pub latest_cycle: u64,
-    /// The cycles by which the clocks must step forward to undo it.
+    /// The cycles by which the clocks must step forward to undo it, or `u64::MAX` once it is [permanent](Self::is_permanent).
     pub cycle_count: u64,
+}
+
+impl BackwardStep {
+    /// Returns whether the clocks have reached the state's time without a correction, so that no later one undoes the step.
+    pub fn is_permanent(&self) -> bool {
+        self.cycle_count == u64::MAX
+    }
 }
 
 impl StateTime {
@@ -55,6 +62,8 @@ impl StateTime {
         let initial = BackwardStep { earliest_cycle: state_cycle, latest_cycle: state_cycle, cycle_count: 0 };
         let step = self.backward_step.unwrap_or(initial);
         let advance = cycle.saturating_sub(step.latest_cycle);
+        // A step of a fractional number of periods may cross one more cycle boundary than its exact correction does.
+        let max_advance = advance.saturating_add(u64::from(advance > 1));
         let backward_step = if max_cycle < step.latest_cycle {
             Some(BackwardStep {
                 earliest_cycle: step.earliest_cycle.min(cycle),
@@ -63,20 +72,22 @@ impl StateTime {
             })
         } else if step.latest_cycle >= state_cycle || advance == 0 {
             self.backward_step
-        } else if cycle >= state_cycle && advance >= step.cycle_count {
+        } else if cycle >= state_cycle && max_advance >= step.cycle_count && !step.is_permanent() {
             None
         } else {
-            let cycle_count = step.cycle_count.saturating_sub(advance - 1);
+            let is_permanent = cycle >= state_cycle || step.is_permanent();
+            let cycle_count =
+                if is_permanent { u64::MAX } else { step.cycle_count.saturating_sub(advance - 1) };
             Some(BackwardStep { latest_cycle: cycle, cycle_count, ..step })
         };
         Self { backward_step, ..self }
     }
 
     /// Returns the time once the operator has declared that `present_cycle` is the present one. Elements that the clocks
-    /// contradict then date from that cycle at the latest.
+    /// are behind then date from that cycle at the latest.
     pub(crate) fn confirm_clocks(self, present_cycle: u64) -> Self {
-        let latest_cycle =
-            self.get_latest_cycle().min(if self.backward_step.is_some() { present_cycle } else { u64::MAX });
+        let is_ahead = self.backward_step.is_some_and(|step| step.latest_cycle < self.get_latest_cycle());
+        let latest_cycle = self.get_latest_cycle().min(if is_ahead { present_cycle } else { u64::MAX });
         Self {
             cycle: latest_cycle.saturating_sub(self.get_latest_cycle() - self.cycle),
             deferred_cycle: self.deferred_cycle.map(|_| latest_cycle),
@@ -106,6 +117,18 @@ mod tests {
         assert!(has_backward_step(90..120));
         assert!(has_backward_step((90..95).chain([101])));
         assert!(has_backward_step((90..120).chain([5000])));
+    }
+
+    #[test]
+    fn a_correction_may_cross_one_cycle_boundary_fewer_than_its_step() {
+        assert!(!has_backward_step([89, 90, 91, 101]));
+        assert!(has_backward_step([89, 90, 91, 100]));
+        assert!(has_backward_step(98..103));
+    }
+
+    #[test]
+    fn the_correction_of_a_later_step_leaves_a_permanent_one() {
+        assert!(has_backward_step((90..120).chain([3, 4, 125])));
     }
 
     #[test]

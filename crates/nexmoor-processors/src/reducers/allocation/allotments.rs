@@ -263,9 +263,12 @@ impl Stateful for Balances {
         groups.map(create_element).chain(balances).chain(recurrences).collect()
     }
 
-    fn distinguishes_cycles(&self, mesh: &Mesh, [first, second]: [u64; 2]) -> bool {
+    fn distinguishes_cycles(&self, context: &Context<'_>, [first, second]: [u64; 2]) -> bool {
+        // After a reset that follows both cycles, the usage is 0 by either.
         (self.allotments.iter()).any(|Allotment { resets, .. }| {
-            locate_period(mesh, *resets, first) != locate_period(mesh, *resets, second)
+            let [first, second, present] = [first, second, context.cycle.unwrap_or(second)]
+                .map(|cycle| locate_period(context.mesh, *resets, cycle));
+            first != second && present <= second
         })
     }
 

@@ -246,12 +246,76 @@ fn return_from_future(deployment: &Deployment, offset_s: f64, cycle_count: usize
 
 #[test]
 fn clocks_that_return_from_the_future_settle_no_refilled_balance_and_no_recovered_head() {
-    let deployment = build_district(&Run::format_reset(-7200.0), 0.0);
+    let mut deployment = build_district(&Run::format_reset(-7200.0), 0.0);
+    add_curtailment(&mut deployment, "groundwater", [15.0, 16.0]);
     // The clocks return to unused cycles, run up to the state's time, or return to cycles that have had their rounds.
     for (offset_s, cycle_count) in [(400.0 * DAY_S, 1), (6.0 * PERIOD_S, 2), (4.0 * PERIOD_S, 6)] {
         let mut run = return_from_future(&deployment, offset_s, cycle_count);
         assert_eq!(run.run_cycles(9)[0], Some(Reason::ClockBehindState), "offset_s {offset_s}");
     }
+}
+
+#[test]
+fn an_allocation_that_reads_no_head_resumes_once_the_clocks_have_reached_the_state() {
+    let mut deployment = build_district("never", 0.0);
+    for (offset_s, cycle_count) in [(6.0 * PERIOD_S, 2), (4.0 * PERIOD_S, 6)] {
+        let mut run = return_from_future(&deployment, offset_s, cycle_count);
+        assert_eq!(run.run_cycles(9), [None, Some(Reason::ClockBehindState), None], "offset_s {offset_s}");
+    }
+    // These clocks are behind, and are set only after they have reached the state's time, so the stored heads are true.
+    let mut run = Run::new(&deployment);
+    run.run_cycles(2);
+    run.run_blackout(2);
+    run.step_all_clocks(-6.0 * PERIOD_S);
+    run.run_cycles(4);
+    run.step_all_clocks(6.0 * PERIOD_S);
+    assert_eq!(run.run_cycles(3), [None, Some(Reason::ClockBehindState), None]);
+    deployment.new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost: Vec::new() });
+    run.simulation.set_keeps_values(true);
+    run.simulation.plan_update(&deployment, &[]).unwrap();
+    assert_eq!(run.simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+    assert_eq!(run.run_cycles(4), SETTLED);
+}
+
+/// Steps all clocks back by `period_count` and a half periods, and corrects them across one cycle boundary fewer.
+fn check_exact_correction(period_count: f64) {
+    let mut run = Run::new(&build_district("never", 0.0));
+    run.run_cycles(2);
+    let (nodes, step_s) = (list_devices(&run.simulation), (period_count + 0.5) * PERIOD_S);
+    for (delay_s, offset_s) in [(0.25 * PERIOD_S, -step_s), (0.75 * PERIOD_S, step_s)] {
+        run.simulation.run_until(run.start_s + delay_s);
+        step_clocks(&mut run.simulation, &nodes, offset_s);
+    }
+    run.simulation.run_until(run.start_s + 3.0 * PERIOD_S - 2.0);
+    let reasons = Vec::from_iter((0..4).map(|index| run.get_answer(0, index).unwrap().reason));
+    assert!(reasons == [None; 4], "a stage is partial after the correction: {reasons:?}");
+}
+
+#[test]
+fn the_exact_correction_of_a_fractional_number_of_periods_continues_the_state() {
+    [1.0, 2.0, 10.0].into_iter().for_each(check_exact_correction);
+}
+
+#[test]
+fn an_allotment_resumes_at_the_first_reset_after_the_time_of_its_state() {
+    let mut deployment = build_district(&format!("every {}s", 4.0 * PERIOD_S), 0.0);
+    deployment.workflow.stages[GROUNDWATER].settings.retain(|key, _| key != "storage" && key != "initial");
+    let mut simulation = Run::new(&deployment).simulation;
+    let nodes = list_devices(&simulation);
+    for (cycle, offset_s) in [(2.0, 4.0 * PERIOD_S), (3.0, -4.0 * PERIOD_S)] {
+        simulation.run_until(cycle * PERIOD_S);
+        step_clocks(&mut simulation, &nodes, offset_s);
+    }
+    // The state is of cycle 6.
+    let first_cycle = simulation.get_first_cycle();
+    let reset_cycle = (first_cycle + 7).next_multiple_of(4) - first_cycle;
+    for cycle in (3..=reset_cycle).filter(|cycle| *cycle != 6) {
+        simulation.run_until((cycle + 1) as f64 * PERIOD_S - 2.0);
+        let answers = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers();
+        let expected = (cycle < reset_cycle).then_some(Reason::ClockBehindState);
+        assert_eq!([ALLOCATION, BALANCE].map(|index| answers[index].reason), [expected; 2], "cycle {cycle}");
+    }
+    assert_eq!(simulation.get_settled_value(NodeId(0), BALANCE), Some(&[ALLOTMENT][..]));
 }
 
 #[test]
