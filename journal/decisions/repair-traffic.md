@@ -1,7 +1,5 @@
 # Repairs that feed on themselves
 
-**The rules of this entry are not in the product yet.** `experiments/repair_traffic/rules.patch` has them, with their tests and docs. Their run of the simulation tests had not finished in time.
-
 ## Problem
 
 In the scenario `mixed`, a random subset of ordinary faults lasts for six cycles, and ends 40 s before two quiet ones. With 1,000 devices on Wi-SUN, seeds 11413 and 11415 bound no cycle from the sixth on, although the last two had no fault.
@@ -41,7 +39,7 @@ One lost cycle had no loop. In cycle 0 of 11413, a full poll without a quorum re
 
 ## The rules
 
-The bits are those of `experiments/repair_traffic/switches.patch`, which applies to d889f4c0 and reads the mask from `NEXMOOR_EXPERIMENT`. Mask 16367 has the adopted rules as they were measured, and bit 9. `rules.patch` has [four later corrections](#corrections-after-the-measurements), and applies the rules only to a mesh with shards.
+The bits are those of `experiments/repair_traffic/switches.patch`, which applies to d889f4c0 and reads the mask from `NEXMOOR_EXPERIMENT`. Mask 16367 has the adopted rules as they were measured, and bit 9. The product has [four later corrections](#corrections-after-the-measurements), and applies the rules only to a mesh with shards.
 
 | bit | loop | rule | its own gain |
 | --- | --- | --- | --- |

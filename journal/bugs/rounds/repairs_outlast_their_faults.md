@@ -4,7 +4,7 @@ A model tester found this with the scenario `mixed` (1,000 devices on Wi-SUN, se
 
 **Cause.** The repairs of a late round were sent for each device, across the mesh, and grew with the lateness: repeated records and their shard batches, replies to fetches, link reports and repeated polls. They saturated the relays that the next round needed.
 
-**Fix, not applied yet.** `experiments/repair_traffic/rules.patch` gives each of those sources a limit, and has the tests below. [The decision](../../decisions/repair-traffic.md) has the loops, the rules and the measurements.
+**Fix.** Each of those sources has a limit. [The decision](../../decisions/repair-traffic.md) has the loops, the rules and the measurements.
 
 **Tests.** The three tests of `resilience::metastability::repair_traffic`, `a_holder_of_one_report_gets_no_further_evidence_and_no_version_that_only_adds_a_failed_link` and `a_receipt_counts_and_no_stand_in_is_asked_until_the_scheduled_round_has_an_outcome`. The backoff of polls and of unreachable calls, the two rules of the scheduler, the budget for signed records and the rule for signers have no test of their own.
 

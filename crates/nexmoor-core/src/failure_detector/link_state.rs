@@ -1,7 +1,8 @@
 //! The failed links that this device knows of.
 //!
 //! Only an end of a link can report it. A report travels back along the traffic that met the failure, and each device
-//! passes later versions to the neighbors that got an earlier one. So a failure is learned once, only where it matters.
+//! passes later versions to the neighbors that got an earlier one. So a failure is learned once, only where it matters. In a mesh
+//! with collecting sites, a version that only adds failed links waits for traffic too.
 //!
 //! A report also names the neighbors that are unstable, slow or demoted. A device that enough reports name is degraded. It stays
 //! reachable, but leads and relays only where no other device can.
@@ -33,13 +34,47 @@ const MAX_DEAD_GROUP_SIZE: usize = 8;
 /// The neighbors whose reports make a device degraded, unless it has fewer. One corrupt neighbor or bad link does not.
 const DEGRADED_REPORT_COUNT: usize = 2;
 
+/// Neighbors that hold versions of one report.
+#[derive(Clone, Copy, Default)]
+struct Holders {
+    /// A bit for each neighbor.
+    neighbor_mask: u16,
+    /// The union of [`LinkReport::failed`] of their versions.
+    failed: u64,
+}
+
 struct HeldReport {
     signed: Arc<Signed<LinkReport>>,
-    /// A bit for each neighbor that holds a version of it.
+    /// A bit for each neighbor that holds this version.
     subscribers: u16,
+    /// The neighbors that hold earlier versions, to which this one only adds failed links.
+    earlier: Holders,
     expiry: Instant,
     /// The earliest time at which it returns toward a degraded device again.
     next_refresh: Instant,
+}
+
+impl HeldReport {
+    /// Returns the mask of the neighbors that need the next version, which names `failed`, and the other holders. Those learn of
+    /// further failed links from their own traffic, so a link that flaps costs them no message. A poor link stops no traffic.
+    fn partition_holders(&self, failed: u64) -> (u16, Holders) {
+        let current = Holders { neighbor_mask: self.subscribers, failed: self.signed.content.failed };
+        let earlier =
+            Holders { neighbor_mask: self.earlier.neighbor_mask & !self.subscribers, ..self.earlier };
+        let (mut recipient_mask, mut others) = (0, Holders::default());
+        for holders in [current, earlier].into_iter().filter(|holders| holders.neighbor_mask != 0) {
+            if failed == current.failed
+                || holders.failed & !failed != 0
+                || (failed & !holders.failed) >> u16::BITS != 0
+            {
+                recipient_mask |= holders.neighbor_mask;
+            } else if holders.failed != 0 {
+                others.neighbor_mask |= holders.neighbor_mask;
+                others.failed |= holders.failed;
+            }
+        }
+        (recipient_mask, others)
+    }
 }
 
 #[derive(Default)]
@@ -190,9 +225,15 @@ impl LinkState {
         }
     }
 
-    /// Stores a newer report, and sends it to the subscribers that are not in `skipped`.
+    /// Stores a newer report, and sends it to the neighbors that need it and are not in `skipped`.
     fn store_report(&mut self, environment: &mut Environment, signed: Arc<Signed<LinkReport>>, skipped: u16) {
-        let subscribers = self.reports.get(&signed.content.node).map_or(0, |held| held.subscribers);
+        let held = self.reports.get(&signed.content.node);
+        let (subscribers, earlier) = match held {
+            Some(held) if environment.mesh.has_collecting_sites() => {
+                held.partition_holders(signed.content.failed)
+            }
+            _ => (held.map_or(0, |held| held.subscribers), Holders::default()),
+        };
         for index in (0..u16::BITS as usize).filter(|index| (subscribers & !skipped) >> index & 1 == 1) {
             environment.outbox.push_back((index, Message::LinkReport(signed.clone(), Vec::new())));
         }
@@ -201,7 +242,7 @@ impl LinkState {
         let expiry = environment.now + environment.mesh.get_policy().period * REPORT_LIFETIME_PERIODS;
         self.reports.insert(
             signed.content.node,
-            HeldReport { signed, subscribers, expiry, next_refresh: environment.now },
+            HeldReport { signed, subscribers, earlier, expiry, next_refresh: environment.now },
         );
         if self.reports.len() > MAX_REPORT_COUNT
             && let Some((&oldest, _)) = self.reports.iter().min_by_key(|(_, held)| held.expiry)
@@ -227,8 +268,9 @@ impl LinkState {
         Some(&enclosing - &group)
     }
 
-    /// If the report of `author` completes the evidence that a device is dead, sends all of it to the neighbors that hold
-    /// a part, or have sent that device something in this cycle. A report stops at a neighbor that has it, so other traffic
+    /// If the report of `author` completes the evidence that a device is dead, sends all of it to the neighbors that have
+    /// sent that device something in this cycle. A mesh without collecting sites also has the airtime to tell those that hold a part.
+    /// A report stops at a neighbor that has it, so other traffic
     /// can keep it from the source that needs it.
     fn share_evidence(&mut self, environment: &mut Environment, author: NodeId) {
         let mesh = environment.mesh.clone();
@@ -239,7 +281,9 @@ impl LinkState {
             let enclosing = enclosing.flatten().unwrap_or_default();
             let held = enclosing.iter().filter_map(|node| self.reports.get(node));
             let senders = self.senders.get(&neighbor.node).copied().unwrap_or(0);
-            let subscribers = held.fold(senders, |mask, held| mask | held.subscribers);
+            let subscribers = held
+                .filter(|_| !mesh.has_collecting_sites())
+                .fold(senders, |mask, held| mask | held.subscribers);
             for index in (0..u16::BITS as u8).filter(|index| subscribers >> index & 1 == 1) {
                 enclosing.iter().for_each(|node| self.pass_report_back(environment, *node, &[index]));
             }
@@ -425,7 +469,10 @@ impl LinkState {
 
     /// Restores the subscriptions of the neighbor at `index`, which may have restarted.
     pub fn handle_connection(&self, environment: &mut Environment, index: usize) {
-        let shared = self.reports.values().filter(|held| held.subscribers >> index & 1 == 1);
+        let shared = self
+            .reports
+            .values()
+            .filter(|held| (held.subscribers | held.earlier.neighbor_mask) >> index & 1 == 1);
         for held in shared.filter(|held| held.signed.content.failed != 0) {
             environment.outbox.push_back((index, Message::LinkReport(held.signed.clone(), Vec::new())));
         }

@@ -115,12 +115,17 @@ impl Sender<'_> {
     pub fn advance_call(&mut self, call: &mut Call) {
         self.hedge_call(call);
         let environment = &*self.environment;
+        // A link that returns elsewhere says nothing about unreachable recipients. One that becomes reachable gets a copy at once.
+        let recovery_time = match environment.mesh.has_collecting_sites() && call.targets.is_empty() {
+            true => self.transport.get_cycle_start(),
+            false => self.transport.get_recovery_time(),
+        };
         let conditions = Conditions {
             now: environment.now,
             min_timeout: environment.timing.get_timeout(0),
             is_backlogged: environment.is_backlogged,
             queueing_allowance: environment.get_queueing_allowance(),
-            recovery_time: self.transport.get_recovery_time(),
+            recovery_time,
         };
         let (is_due, revision) = (call.poll_timeout(&conditions), Some(self.transport.get_link_revision()));
         if is_due {

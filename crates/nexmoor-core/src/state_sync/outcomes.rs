@@ -13,6 +13,10 @@ use crate::{Instant, Round};
 
 /// The index under which an unusable outcome counts as an announcement, since it suggests that a valid one exists.
 const ROUTED_INDEX: usize = usize::MAX;
+/// During congestion, a device's id selects one of this many times for its fetch.
+const FETCH_SLOT_COUNT: u32 = 32;
+/// Spreads consecutive ids evenly over the range of `u32`.
+const FIBONACCI_HASH_FACTOR: u32 = 2_654_435_761;
 
 /// What the device holds. Each progress has the round of its input snapshot, which is the same at all devices.
 #[derive(Clone, Copy, Default)]
@@ -67,7 +71,8 @@ enum State {
     UpToDate,
     /// An outcome has been lacking since this time, and may still be on its way.
     Waiting(Instant),
-    Fetching,
+    /// It has counted as lost since this time.
+    Fetching(Instant),
 }
 
 struct Announcement {
@@ -94,9 +99,20 @@ pub(crate) struct OutcomeSync {
     unreleased: Option<(Round, Instant)>,
 }
 
+/// Returns whether a device that has counted its outcome as lost `since` may ask the sites. With shards, those are far away. The
+/// outcome may then still be in a reported queue, or be about to be replaced by that of the scheduled round.
+fn poll_site_fetch(environment: &mut Environment, since: Instant) -> bool {
+    // The devices of a shard ask at different times, so that the reply to the first reaches the others from their neighbors.
+    let slot_index =
+        environment.node.0.wrapping_mul(FIBONACCI_HASH_FACTOR) / (u32::MAX / FETCH_SLOT_COUNT + 1);
+    let delay = environment.get_queueing_allowance() * (FETCH_SLOT_COUNT + slot_index) / FETCH_SLOT_COUNT;
+    !environment.mesh.has_collecting_sites()
+        || (environment.has_spare_time() && environment.poll_deadline(Timer::OutcomeFetch, since + delay))
+}
+
 impl OutcomeSync {
     pub fn is_fetching(&self) -> bool {
-        self.state == State::Fetching
+        matches!(self.state, State::Fetching(_))
     }
 
     pub fn get_announced(&self) -> Option<Progress> {
@@ -192,16 +208,19 @@ impl OutcomeSync {
             || context.stall_time.is_some_and(|time| environment.poll_deadline(Timer::OutcomeStall, time));
         self.state = match self.state {
             _ if !context.may_fetch || !(lacks_latest || context.lacks_binding) => State::UpToDate,
-            _ if is_lost || !lacks_latest => State::Fetching,
+            State::UpToDate | State::Waiting(_) if is_lost || !lacks_latest => {
+                State::Fetching(environment.now)
+            }
             State::UpToDate => State::Waiting(environment.now),
             state => state,
         };
         if let State::Waiting(since) = self.state
             && environment.poll_deadline(Timer::OutcomeFetch, since + environment.timing.get_local_timeout())
         {
-            self.state = State::Fetching;
+            self.state = State::Fetching(environment.now);
         }
-        actions.extend(self.is_fetching().then_some(Action::FetchFromSite));
+        let is_due = matches!(self.state, State::Fetching(since) if poll_site_fetch(environment, since));
+        actions.extend(is_due.then_some(Action::FetchFromSite));
         actions
     }
 }

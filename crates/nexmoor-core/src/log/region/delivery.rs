@@ -33,7 +33,8 @@ const MIN_LONG_DELTA_BYTES: usize = 600;
 #[derive(Default)]
 pub(super) struct DraftSender {
     region: ZoneId,
-    /// The signers that have been sent the chunks of the pool.
+    /// The members that have been sent the chunks of the pool in this round. One that becomes a signer again fetches what it lacks.
+    /// Congestion changes the signers, and each change would otherwise repeat the whole pool.
     informed: Vec<NodeId>,
     /// The followers, and the previews of this round that they have been sent.
     followers: Vec<NodeId>,
@@ -134,17 +135,18 @@ impl DraftSender {
         let threshold = self.find_threshold(runtime).filter(|_| !followers.is_empty());
         let signers =
             threshold.map_or_else(Vec::new, |threshold| runtime.list_first_signers(&threshold, node));
-        let list_added = |informed: &mut Vec<NodeId>, members: Vec<NodeId>| {
-            let previous = core::mem::replace(informed, members.clone());
-            Vec::from_iter(members.into_iter().filter(|member| !previous.contains(member)))
+        let list_added = |previous: &[NodeId], members: &[NodeId]| {
+            Vec::from_iter(members.iter().copied().filter(|member| !previous.contains(member)))
         };
-        let (signers, round) = (list_added(&mut self.informed, signers), runtime.get_next_round());
+        let (signers, round) = (list_added(&self.informed, &signers), runtime.get_next_round());
+        self.informed.extend(&signers);
         for chunk in pool.list_chunks().filter(|_| !signers.is_empty()) {
             let table = runtime.find_decided_table(self.region).map(|table| &**table);
             let item = chunk.build_reply(&runtime.environment.mesh, Some(round), table);
             runtime.send_item(Audience::Committee, &signers, &item);
         }
-        let followers = list_added(&mut self.followers, followers);
+        let previous = core::mem::replace(&mut self.followers, followers);
+        let followers = list_added(&previous, &self.followers);
         for delta in self.previews.iter().filter(|_| !followers.is_empty()) {
             runtime.send_item(
                 Audience::Committee,

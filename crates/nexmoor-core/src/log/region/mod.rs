@@ -68,6 +68,8 @@ pub(crate) struct RegionLeader {
     takeover_time: Option<Instant>,
     /// When the shards that a closed full poll lacks were last asked again.
     repetition_time: Instant,
+    /// How often that poll has asked any shard again.
+    repetition_count: u32,
     /// The latest notice of this round, and the proposer that it was last sent to.
     notice: Option<(Notice, Option<NodeId>)>,
 }
@@ -83,6 +85,7 @@ impl RegionLeader {
             was_first: false,
             takeover_time: None,
             repetition_time: Instant(0),
+            repetition_count: 0,
             notice: None,
         }
     }

@@ -15,6 +15,8 @@ use crate::{Instant, NodeId, Round};
 
 /// A full poll that started late ends after this many unanswered polls.
 const POLL_TIMEOUT_COUNT: u32 = 2;
+/// The least interval between the repetitions of a closed full poll doubles up to this many times.
+const MAX_REPETITION_DOUBLING_COUNT: u32 = 4;
 
 impl RegionLeader {
     /// Asks the devices to repeat the records that an earlier boot of this leader may have confirmed. Their receipts last
@@ -134,13 +136,20 @@ impl RegionLeader {
     }
 
     /// Asks the shards that a closed full poll lacks again, until its round has a proposal. A round that waits for other regions
-    /// then also counts the devices that an outage has kept from this poll. The interval doubles unless a link has returned.
+    /// then also counts the devices that an outage has kept from this poll. The interval doubles. After a link has returned, it
+    /// doubles only with the repetitions that have asked a shard, since links return all the time while devices restart.
     pub(super) fn repeat_shard_polls(&mut self, runtime: &mut Runtime, batches: &Batches) -> Option<()> {
         let close_time = self.collector.get_full_poll().filter(|poll| poll.count_shards() > 0)?.close_time?;
         let (now, previous) = (runtime.environment.now, self.repetition_time.max(close_time));
         let grace = get_shard_grace(&runtime.environment, self.transit_time.0);
         let has_recovered = runtime.transport.get_recovery_time() > previous;
-        let interval = if has_recovered { grace } else { grace + (previous - close_time) };
+        if self.repetition_time < close_time {
+            self.repetition_count = 0;
+        }
+        let min_interval =
+            grace * (1 << self.repetition_count.saturating_sub(1).min(MAX_REPETITION_DOUBLING_COUNT));
+        let interval =
+            if has_recovered { min_interval } else { min_interval.max(grace + (previous - close_time)) };
         runtime.environment.poll_deadline(Timer::PollRepetition, previous + interval).then_some(())?;
         self.repetition_time = now;
         runtime.environment.request_pass();
@@ -149,6 +158,7 @@ impl RegionLeader {
             let shards = poll.list_incomplete_shards(context, intake, has_recovered).into_iter();
             Some(Vec::from_iter(shards.map(|shard| poll.build_shard_poll(context, intake, shard))))
         })?;
+        self.repetition_count += u32::from(!requests.is_empty());
         for poll in requests {
             let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
             let members = &configuration.get_collecting_site(&mesh, poll.shard).members;

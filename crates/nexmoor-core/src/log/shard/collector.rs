@@ -5,6 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::budget::TokenBucket;
 use super::pending::{BatchTimes, PendingRecords, Urgency};
 use crate::aggregator::{self, Aggregator, Cause, Event, Gather, State};
 use crate::crypto::Digest;
@@ -27,6 +28,10 @@ const MAX_HELD_COUNT: usize = 2 * CHUNK_SIZE;
 const RECEIPT_BURST_COUNT: usize = 6;
 /// Only the end of a poll closes a batch while this many wait for their confirmation.
 const MAX_UNCONFIRMED_COUNT: usize = 2;
+/// The batches that follow a poll without a pause. Further ones are half a [`Context::redelivery_interval`] apart.
+const BATCH_BURST_COUNT: u32 = 4;
+/// The repeated records that go to the storing site at once. Further ones are a [`Context::redelivery_interval`] apart.
+const FORWARD_BURST_COUNT: u32 = 16;
 
 /// What the collector reads of its device.
 pub(super) struct Context<'a> {
@@ -143,6 +148,10 @@ pub(super) struct ShardCollector {
     /// The reference once every certified batch is decided.
     predicted: Arc<Reference>,
     receipts: Receipts,
+    /// For the batches that close while no poll is open.
+    batch_budget: TokenBucket<BATCH_BURST_COUNT>,
+    /// For the signed records of devices that may have missed their outcome. Each of those passes the reply to its neighbors.
+    forward_budget: TokenBucket<FORWARD_BURST_COUNT>,
 }
 
 fn answers_poll(context: &Context<'_>, record: &Record, round: Round) -> bool {
@@ -165,6 +174,8 @@ impl ShardCollector {
             passed,
             predicted,
             receipts,
+            batch_budget: TokenBucket::default(),
+            forward_budget: TokenBucket::default(),
         }
     }
 
@@ -293,7 +304,8 @@ impl ShardCollector {
             is_outdated = is_redundant
                 && outcome_time > passed.first_time
                 && outcome_round >= passed.poll.map(|(round, _)| round)
-                && context.now >= outcome_time + context.queueing_allowance;
+                && context.now >= outcome_time + context.queueing_allowance
+                && self.forward_budget.take_token(context.now, context.redelivery_interval);
         }
         if is_outdated
             || is_unordered
@@ -339,6 +351,7 @@ impl ShardCollector {
             return None;
         }
         self.drop_stream(context);
+        self.batch_budget = TokenBucket::default();
         let answers = |record: &Record| answers_poll(context, record, *round);
         let unconfirmed = self.unconfirmed.iter().flat_map(|unconfirmed| &unconfirmed.draft.batch.records);
         let on_way = BTreeSet::from_iter(unconfirmed.map(|record| record.node));
@@ -616,8 +629,14 @@ impl ShardCollector {
             let PollTimes { earliest_end, deadline, .. } = poll.times;
             self.aggregator.handle_event(Event::Extended(deadline + (deadline - earliest_end) / 2));
         }
-        match self.aggregator.get_action(now, self.find_trigger_time(context), is_expected) {
+        let (is_unpolled, interval) = (self.get_open_poll().is_none(), context.redelivery_interval / 2);
+        let budget_time = if is_unpolled { self.batch_budget.get_token_time(now, interval) } else { now };
+        let trigger_time = self.find_trigger_time(context).map(|time| time.max(budget_time));
+        match self.aggregator.get_action(now, trigger_time, is_expected) {
             aggregator::Action::Close(cause) => {
+                if is_unpolled {
+                    self.batch_budget.take_token(now, interval);
+                }
                 self.close_batch(context, cause != Cause::Trigger, &mut actions)
             }
             aggregator::Action::Wait(cause, time) => actions.push(Action::ArmTimer(cause.get_timer(), time)),

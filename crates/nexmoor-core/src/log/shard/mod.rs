@@ -2,6 +2,7 @@
 //!
 //! Invariant: a member signs a shard batch only of records of that shard whose signatures it has verified.
 
+mod budget;
 mod collector;
 mod pending;
 
@@ -399,8 +400,11 @@ impl ShardMember {
         let mut threshold = Threshold::for_region_value(&runtime.environment.mesh, &self.site);
         threshold.members.sort_by_key(|member| !self.latest_signers.contains(member));
         let signers = runtime.list_first_signers(&threshold, runtime.environment.node);
-        let informed = core::mem::replace(&mut self.informed, signers.clone());
-        let added = Vec::from_iter(signers.into_iter().filter(|signer| !informed.contains(signer)));
+        let added = Vec::from_iter(signers.iter().copied().filter(|signer| !self.informed.contains(signer)));
+        // A signer that returns fetches what it lacks. Congestion changes the signers, and each change would repeat the whole pool.
+        self.informed
+            .retain(|member| signers.contains(member) || self.collector.list_chunks().next().is_some());
+        self.informed.extend(&added);
         for chunk in self.collector.list_chunks().filter(|_| !added.is_empty()) {
             runtime.send_item(
                 Audience::Committee,

@@ -472,6 +472,22 @@ impl Submitter {
         members
     }
 
+    /// Returns whether the latest record is for the scheduled round of a shard, and that round has had no outcome. Its polls then
+    /// repair a lost record, and its lateness is no evidence against a leader. An unconfirmed boot reads no outcome, so it cannot tell.
+    fn awaits_scheduled_round(&self, context: &Context<'_>) -> bool {
+        let Context { now, position, timeout, .. } = *context;
+        let is_from_window =
+            |latest: &LatestRecord| now - latest.time + position.window + timeout >= position.elapsed;
+        let is_for_round = match position.is_in_window {
+            true => context.is_scheduled_round_next,
+            false => self.poll.is_some() || self.latest.as_ref().is_some_and(is_from_window),
+        };
+        is_for_round
+            && context.is_in_shard()
+            && context.draft.is_confirmed
+            && self.first_outcome.is_none_or(|(cycle, _)| cycle != position.cycle)
+    }
+
     /// Sends the latest record, which `is_new` if this pass has signed it, and as an answer to a poll if `is_answer`.
     fn deliver_record(
         &mut self,
@@ -479,7 +495,9 @@ impl Submitter {
         (is_new, is_answer): (bool, bool),
         actions: &mut Vec<Action>,
     ) {
-        let (now, need, turn) = (context.now, context.draft.need, self.stall.find_turn(context.now));
+        let (now, need, awaits_round) =
+            (context.now, context.draft.need, self.awaits_scheduled_round(context));
+        let turn = self.stall.find_turn(now).filter(|_| !awaits_round);
         let members = self.list_recipients(context.collectors, turn);
         let Some(latest) = &mut self.latest else { return };
         let needs_reply = need > Need::Update || (need > Need::None && latest.needs_reply);
@@ -490,7 +508,7 @@ impl Submitter {
         let is_confirmed_by_fallback = turn.is_none() && leader.is_some() && leader == latest.fallback;
         self.state = match self.state {
             State::AwaitingDecision { receipt_expiry: Some(expiry) }
-                if now < expiry && (previous == addressee || is_confirmed_by_fallback) =>
+                if (now < expiry || awaits_round) && (previous == addressee || is_confirmed_by_fallback) =>
             {
                 actions.push(Action::Arm(Timer::ReceiptExpiry, expiry));
                 self.state

@@ -272,3 +272,13 @@ fn a_client_that_waits_during_its_write_has_no_earlier_record_sent_again() {
     device.draft = Draft { need: Need::Round, is_changed: true, is_writing: true, ..device.draft };
     assert_eq!(device.run_pass(25.0, None), []);
 }
+
+#[test]
+fn a_receipt_counts_and_no_stand_in_is_asked_until_the_scheduled_round_has_an_outcome() {
+    let mut device = Device::new();
+    device.draft.need = Need::Round;
+    assert_eq!(device.store_input(15.0), [FINAL, publish_to_all()]);
+    assert_eq!(device.run_pass(16.0, Some(Event::Receipt)), []);
+    assert_eq!([31.0, 46.0, 200.0].map(|time_s| device.run_pass(time_s, None)), [[], [], []]);
+    assert!(matches!(device.receive_outcome(201.0, 5, false)[..], [Action::Publish(..)]));
+}

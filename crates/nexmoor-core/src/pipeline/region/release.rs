@@ -15,6 +15,7 @@ use crate::pipeline::computation::Computation;
 use crate::pipeline::evaluator::Evaluator;
 use crate::rpc::Topic;
 use crate::runtime::Runtime;
+use crate::time::Duration;
 use crate::timer::Timer;
 use crate::topology::PathChoice;
 use crate::transport::{Audience, Delivery};
@@ -26,6 +27,8 @@ use crate::{Instant, NodeId, ZoneId};
 
 /// With fewer regions, every site is near the council, and no distant one waits for a decision that the parts have delayed.
 const MIN_YIELDING_REGION_COUNT: usize = 3;
+/// In a mesh with shards, one release serves the fetchers of this many cells. Those of a whole region would jam a relay for a minute.
+const MAX_FETCHED_CELL_COUNT: usize = 4;
 
 /// One part of an outcome on its way.
 struct Part {
@@ -42,6 +45,8 @@ struct Part {
     crosses_council: bool,
     /// The relay that has got it, when, and whether that has got the signatures too.
     sent: Option<(Option<NodeId>, Instant, bool)>,
+    /// When it has last answered a fetch.
+    reply_time: Option<Instant>,
 }
 
 impl Part {
@@ -138,6 +143,25 @@ fn send_early_parts(runtime: &mut Runtime, computation: &Computation, parts: &mu
     due_parts.for_each(|part| part.send_part(runtime, None));
 }
 
+/// Returns the least time between two releases for fetchers, and between two replies with the same part. In a mesh with shards, it
+/// grows with the reported queues, since a reply that expires in one causes a further fetch.
+fn get_fetch_interval(environment: &Environment) -> Duration {
+    environment.timing.get_batch_interval()
+        + environment.get_queueing_allowance() / 2 * u32::from(environment.mesh.has_collecting_sites())
+}
+
+/// Returns those of `fetchers` that the next release serves. The cells rotate with the time, so that none is starved.
+fn select_fetchers(environment: &Environment, fetchers: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let mesh = &environment.mesh;
+    let mut cells = collect_unique_ids(fetchers.iter().map(|node| mesh.get_cell(*node)));
+    if mesh.has_collecting_sites() && cells.len() > MAX_FETCHED_CELL_COUNT {
+        let rotation = (environment.now.0 / 1000 % cells.len() as u64) as usize;
+        cells.rotate_left(rotation);
+        cells.truncate(MAX_FETCHED_CELL_COUNT);
+    }
+    fetchers.iter().copied().filter(|node| cells.contains(&mesh.get_cell(*node))).collect()
+}
+
 /// Returns the draft for `selection`, which is `None` inside if that selects no device.
 fn build_draft(
     runtime: &mut Runtime,
@@ -197,7 +221,7 @@ fn build_draft(
             .iter()
             .filter(|earlier| earlier.recipients == recipients)
             .find_map(|earlier| OutcomeUpdate::from_difference(&earlier.outcome, &outcome).map(Arc::new));
-        Part { outcome, abridged, update, recipients, relays, crosses_council, sent: None }
+        Part { outcome, abridged, update, recipients, relays, crosses_council, sent: None, reply_time: None }
     };
     Some(Some(Draft { parts: outcomes.into_iter().map(build_part).collect(), scope }))
 }
@@ -271,18 +295,22 @@ impl Release {
         if may_cross && self.releaser.is_in_transit(runtime.environment.now) {
             return;
         }
-        let released = self.certified.as_ref().and_then(|(parts, signatures)| {
-            let is_usable = |part: &&Part| {
+        let released = self.certified.as_mut().and_then(|(parts, signatures)| {
+            let is_usable = |part: &&mut Part| {
                 Some(part.outcome.progress) == usable_progress && part.recipients.contains(&node)
             };
-            Some(Certificate {
-                content: parts.iter().find(is_usable)?.outcome.clone(),
-                signatures: signatures.clone(),
-            })
+            Some((parts.iter_mut().find(is_usable)?, signatures))
         });
-        match released {
-            Some(certificate) => runtime.send_reply(node, &Item::Outcome(Arc::new(certificate))),
-            None => self.releaser.add_fetcher(runtime.environment.now, node),
+        let environment = &runtime.environment;
+        let Some((part, signatures)) = released else {
+            return self.releaser.add_fetcher(environment.now, node);
+        };
+        // The recipient of the previous reply passes it on to the other devices of the part.
+        let is_recent = |time: Instant| environment.now < time + get_fetch_interval(environment);
+        if !(environment.mesh.has_collecting_sites() && part.reply_time.is_some_and(is_recent)) {
+            part.reply_time = Some(environment.now);
+            let certificate = Certificate { content: part.outcome.clone(), signatures: signatures.clone() };
+            runtime.send_reply(node, &Item::Outcome(Arc::new(certificate)));
         }
     }
 
@@ -328,7 +356,7 @@ impl Release {
             is_due: poll_due_release(&mut runtime.environment, computation, region),
             is_replaced: progress.round < runtime.get_latest_proposal().round,
             omits_iterations: leadership.omits_iterations,
-            fetch_interval: timing.get_batch_interval(),
+            fetch_interval: get_fetch_interval(&runtime.environment),
             transit_time: timing.get_local_timeout(),
         };
         self.events
@@ -344,7 +372,10 @@ impl Release {
         match self.releaser.get_action(&context) {
             Action::Idle => {}
             Action::Wait(time) => _ = runtime.environment.poll_deadline(Timer::FetchRelease, time),
-            Action::Build(selection) => {
+            Action::Build(mut selection) => {
+                if let Recipients::Fetchers(fetchers) = &mut selection {
+                    *fetchers = select_fetchers(&runtime.environment, fetchers);
+                }
                 let released = self.get_released_parts();
                 if let Some(mut draft) =
                     build_draft(runtime, computation, leadership, (&selection, None), released)

@@ -142,10 +142,12 @@ impl Scheduler {
         self.spread_end = environment.now + environment.timing.get_local_timeout();
         // Only a full poll without a result shows that the cycle cannot be bound, and whatever changes that triggers a round.
         // Another proposer may have left out readable regions, but cannot have hidden all inputs. A round that was
-        // proposed for an earlier cycle is no attempt at this one.
+        // proposed for an earlier cycle is no attempt at this one. With shards, neither is one that replaces members, since
+        // their successors get the records only from a further poll.
         if plan.cycle.is_some()
             && decided.get_header().is_some_and(|header| !header.has_result())
             && decided.full_poll_round == decided.round
+            && !(environment.mesh.has_collecting_sites() && decided.configuration.is_some())
             && own_cycle.map_or(decided.unreadable_regions.is_empty(), |cycle| cycle == plan.cycle)
         {
             self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);
@@ -235,8 +237,18 @@ impl Scheduler {
                     self.overdraft_count = 0;
                     (unused_cycle, now + position.window.saturating_sub(position.elapsed))
                 } else {
-                    self.poll_admission(environment, context.demand?, context.earliest_start)
-                        .then_some((due_cycle, now))?
+                    // After congestion, the outcomes of a late round and their repairs would still travel in the next window.
+                    let would_overrun = unused_cycle.is_none()
+                        && environment.mesh.has_collecting_sites()
+                        && environment.congestion.was_recent(now)
+                        && position.period.saturating_sub(position.elapsed)
+                            < timeout.min(position.period / 4);
+                    self.poll_admission(
+                        environment,
+                        context.demand.filter(|_| !would_overrun)?,
+                        context.earliest_start,
+                    )
+                    .then_some((due_cycle, now))?
                 };
                 // Any round may outlast `absence_timeout`, and one leader alone must not have a device suspended.
                 let is_retry = environment.mesh.get_manifest().get_absence_timeout().is_some()

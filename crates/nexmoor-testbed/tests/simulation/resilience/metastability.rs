@@ -1,5 +1,7 @@
 //! Congestion ends with its cause, also where frames collide. See `journal/decisions/metastable-failures.md`.
 
+mod repair_traffic;
+
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
