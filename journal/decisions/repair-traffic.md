@@ -30,7 +30,7 @@ No kind has a majority, and the largest differs from seed to seed. Removing one 
 
 1. **Receipts expire.** Each device repeated its record once in a round timeout while the round was late. Each repetition closed a shard batch, which drew a confirmation and a copy for each signer: 700 to 970 sent batches in a cycle, against 116. After any outcome, the collecting leaders forwarded the repetitions with their signatures, even for a region that the round had left out.
 2. **Replies to fetches expire in the queue that they cause.** A storing leader sent 20 kB every 10 to 15 s, in parts of 650 to 1,300 B, into a path of 0.7 kB/s. About 250 devices then fetched again. In seed 509, this was 103 of 258 kB.
-3. **Link reports spread without traffic.** Each holder of one report got all evidence about the same dead device, so nearly every device subscribed to nearly every report. Each restart of a device then sent several versions of each neighbor's report to all of them. Over 80% of the messages were such versions.
+3. **Link reports spread without traffic.** Each holder of one report got all evidence about the same dead device, so nearly every device subscribed to nearly every report. Each restart of a device then sent several versions of each neighbor's report to all of them. Even with bit 0 below, over 80% of the messages were such versions.
 4. **A returning link ended every backoff.** Links return all the time while devices restart. So the shards behind a cut repeated their batches every few seconds, and a storing leader polled its shards every 6 s.
 5. **Congestion fails links.** In cycle 7 of 11415, the batches of six shards took 36 to 46 hops to a leader 5 to 12 hops away. The links around that leader kept being tested again, and the detours led back into the same queues. Its signers changed with each report, and each change sent the whole pool again. Whether tests or probes failed those links is not established. With loops 1 to 4 limited, that cycle 6 had 50 versions of reports, so this loop got no rule of its own.
 6. **The last extra round overran the cycle.** One that was proposed 250 s after a window still delivered outcomes, and caused fetches, in the next.
@@ -56,7 +56,7 @@ The bits are those of `experiments/repair_traffic/switches.patch`, which applies
 | 5 | 6 | After congestion, a bound cycle starts no round in its last round timeout. | not isolated |
 | 10 | | A full poll without a result is repeated at once if its decision has replaced members. | cycle 0 of 11413 binds, after 215 s, with bits 11 to 13 |
 
-Only the counts of bits 1, 7 and 11 come from a test that isolates the rule. A run of 1,000 devices takes 3 to 10 minutes of CPU time, so the other rules were measured in two groups.
+Only the counts of bits 1, 7 and 11 come from a test that isolates the rule. A run of 1,000 devices takes 3 to 10 minutes of CPU time, so the other rules were measured in two groups. The second group, bits 8 to 13, was also the first to run with the airtime reserve.
 
 ### Results on the seeds that were used for tuning
 
