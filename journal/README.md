@@ -41,10 +41,13 @@ The [manual](../README.md#documentation) describes the present.
 | Which devices are provably 3-robust? | [robustness](decisions/robustness.md) |
 | How do subscriptions work? | [pubsub](decisions/pubsub.md) |
 | What happens to an input that cannot count? | [input-losses](decisions/input-losses.md) |
-| How old is an input? | [input-ages](decisions/input-ages.md) |
+| How old is an input? | [input-ages](decisions/input-ages.md), [corrected-input-dates](decisions/corrected-input-dates.md) |
 | How does an operator change a value? | [operator-commands](decisions/operator-commands.md) |
+| How is a plan judged against the running manifest? | [plan-descent](decisions/plan-descent.md) |
 | Which changes need an epoch? | [epoch-by-refusal](decisions/epoch-by-refusal.md) |
 | How is a format changed? | [format-versions](decisions/format-versions.md) |
+| What sustains a collapse under lasting faults? | [repair-traffic](decisions/repair-traffic.md) |
+| How does the binding round keep its airtime? | [airtime-reserve](decisions/airtime-reserve.md) |
 | Why does congestion end with its cause? | [metastable-failures](decisions/metastable-failures.md) |
 
 ## Links
@@ -76,7 +79,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is a linear system solved? | [direct-solver](decisions/direct-solver.md), [jacobi](decisions/jacobi.md), [block-jacobi](decisions/block-jacobi.md), [jacobi-round](decisions/jacobi-round.md) |
 | Which solver is the default? | [linear-auto](decisions/linear-auto.md) |
 | When is a matrix singular? | [singular-within-precision](decisions/singular-within-precision.md) |
-| Where is the state between cycles? | [state-between-cycles](decisions/state-between-cycles.md) |
+| Where is the state between cycles? | [state-between-cycles](decisions/state-between-cycles.md), [state-across-losses](decisions/state-across-losses.md), [state-time](decisions/state-time.md) |
 | Which device holds a row? | [wells](decisions/wells.md) |
 
 ## The agent and the operator
@@ -95,7 +98,7 @@ The [manual](../README.md#documentation) describes the present.
 | How does the office see the mesh, and explain a late cycle? | [health](decisions/health.md) |
 | What is a repeater, and which links does `plan` suggest? | [repeaters](decisions/repeaters.md) |
 | How do results reach an MQTT broker? | [mqtt](decisions/mqtt.md) |
-| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
+| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [report-batches](decisions/report-batches.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
 | Which ambiguous files are refused? | [refusing-to-guess](decisions/refusing-to-guess.md) |
 | Which surveyed links are kept? | [survey-pruning](decisions/survey-pruning.md) |
 

@@ -9,13 +9,17 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-C7](clients/K-C7.md): Open: relays do not ration pubsub by sender (**open**)
 - [K-F8](clients/K-F8.md): Subscriptions failed in a run of the audit
 - [K-F9](clients/K-F9.md): Open: subscriptions wait after a restart (**open**)
+- [K40_overtaken_submission](clients/K40_overtaken_submission.md): An overtaken submission replaced a later one (K40)
 - [abandoned_submission_overwrites](clients/abandoned_submission_overwrites.md): An abandoned submission replaced a later one
 - [abandoned_waits_fill_connections](clients/abandoned_waits_fill_connections.md): Abandoned waits kept their connections
 - [answer_wait_mixes_cycles](clients/answer_wait_mixes_cycles.md): `answer --wait` printed the stages of different rounds
 - [client_reuses_closed_connection](clients/client_reuses_closed_connection.md): The Rust client's first call after a restart of the agent fails
+- [deployment_drops_standby_links](clients/deployment_drops_standby_links.md): `Deployment` turned a standby link into an ordinary one
+- [deployment_keeps_former_caps](clients/deployment_keeps_former_caps.md): `write_directory` left another deployment's caps in force
 - [expired_subscriptions_block_new_one](clients/expired_subscriptions_block_new_one.md): Expired subscriptions blocked a new one
 - [half_close_gets_no_reply](clients/half_close_gets_no_reply.md): A client that half-closes gets no reply (**open**)
 - [half_close_reports_shutdown](clients/half_close_reports_shutdown.md): A half-closed connection was told that the agent is shutting down
+- [ignored_input_counts_after_restart](clients/ignored_input_counts_after_restart.md): Partly open: an ignored sensor counted after a restart (**open**)
 - [input_read_as_submission_time](clients/input_read_as_submission_time.md): A simulation read an input field as the submission time
 - [long_window_refuses_clients](clients/long_window_refuses_clients.md): An input window of an hour made the clients fail
 - [nested_value_breaks_python_subscriber](clients/nested_value_breaks_python_subscriber.md): A neighbor's nested value raised `RecursionError`
@@ -28,6 +32,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [status_acknowledges_early](clients/status_acknowledges_early.md): The status acknowledged an input that the reply did not
 - [tag_value_not_exported](clients/tag_value_not_exported.md): `Client::publish_value` took a type that no public crate exported
 - [update_rule_agent_restart](clients/update_rule_agent_restart.md): `iterate_update_rule` did not survive a restart of its agent
+- [update_rule_keeps_replaced_peer](clients/update_rule_keeps_replaced_peer.md): An update rule got a replaced device's value for ever
 - [update_rule_long_interval](clients/update_rule_long_interval.md): A slow update rule never heard a neighbor
 - [update_rule_retired_neighbor](clients/update_rule_retired_neighbor.md): A Python update rule ended when a neighbor was retired
 - [wait_returns_at_cut_off_agent](clients/wait_returns_at_cut_off_agent.md): `update-manifest --wait` returns at an agent that is cut off
@@ -35,6 +40,9 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 
 ## clocks
 
+- [K55](clocks/K55.md): Cycles that repeat after a backward step of all clocks have no water (K55) (**open**)
+- [K8_K34_step_changes_ages](clocks/K8_K34_step_changes_ages.md): A step of the clocks changed the ages of inputs (K8, K34) (**open**)
+- [K9_stored_input_expires_after_restart](clocks/K9_stored_input_expires_after_restart.md): A stored input expired when its agent restarted (K9)
 - [area_in_1970_drops_input](clocks/area_in_1970_drops_input.md): An input from deep inside an area in 1970 got a 200 and did not count
 - [backward_step_revives_expired_input](clocks/backward_step_revives_expired_input.md): A backward step of all clocks revived an expired input
 - [backward_step_round_overdue](clocks/backward_step_round_overdue.md): A backward step of the clocks made every answer overdue
@@ -82,6 +90,9 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-A6](fleet/K-A6.md): A parameter that was set during a rotation was dropped
 - [K-A7](fleet/K-A7.md): `suspend` undid another change, and `rotate-key` retained an older value
 - [K-F5](fleet/K-F5.md): Open: a device that restarts into a new manifest lacks that cycle's binding answer
+- [K3](fleet/K3.md): A plan without a stage ended its state, even if it never ran
+- [K39](fleet/K39.md): A cap passed to another farm, a moved cap lost its value, and `--set` was forgotten
+- [abandoned_consent_drops_input](fleet/abandoned_consent_drops_input.md): The consent of an abandoned plan covered another loss
 - [added_device_acknowledges_early](fleet/added_device_acknowledges_early.md): A binding round omitted an input that an added device had acknowledged
 - [address_change_strands_device](fleet/address_change_strands_device.md): A device that was off missed its neighbor's new address (open if the neighbor is replaced too) (**open**)
 - [alternating_epochs_revert_inputs](fleet/alternating_epochs_revert_inputs.md): Two epochs with opposite lost devices reverted an input
@@ -106,6 +117,8 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [drop_rotation_stops_rounds](fleet/drop_rotation_stops_rounds.md): A rotation with `--drop-parameters` stopped the rounds
 - [epoch_at_plain_device](fleet/epoch_at_plain_device.md): An epoch that was handed to a device in no committee never started
 - [epoch_ignores_moved_site](fleet/epoch_ignores_moved_site.md): An epoch lost an input that a moved site held
+- [epoch_loses_state](fleet/epoch_loses_state.md): Every epoch and every rotation of the operator key lost the state and the values (K1, K10)
+- [epoch_misses_replaced_site](fleet/epoch_misses_replaced_site.md): An epoch missed the table of a replaced site (K14)
 - [epoch_planner_panics](fleet/epoch_planner_panics.md): An epoch could not be planned if few devices remained
 - [epoch_second_agent_ignored](fleet/epoch_second_agent_ignored.md): An epoch that was handed to a second agent before its switch never started
 - [epoch_superseded](fleet/epoch_superseded.md): A change before the switch voided an epoch
@@ -113,6 +126,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [former_manifest_overwritten](fleet/former_manifest_overwritten.md): A switch overwrites the stored former manifest
 - [high_version_escapes_revocation](fleet/high_version_escapes_revocation.md): A version far above the floor escaped a revocation
 - [input_mapping_submits_keys](fleet/input_mapping_submits_keys.md): An array input that was a dictionary submitted its keys
+- [late_device_ends_handover](fleet/late_device_ends_handover.md): A switch overtook the save, or waited without a remedy (K5, K51, `late_device_ends_handover`)
 - [late_first_start](fleet/late_first_start.md): A mesh that was installed in two steps never settled again
 - [late_first_start_cannot_vote](fleet/late_first_start_cannot_vote.md): A device that first started after round 1 could not vote
 - [late_schedule_accepted](fleet/late_schedule_accepted.md): A change of period was accepted although its transfer ended too late
@@ -120,11 +134,14 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [manifest_budget_strands_leaf](fleet/manifest_budget_strands_leaf.md): A neighbor served the manifest only three times in an hour
 - [narrowed_parameter_reverts](fleet/narrowed_parameter_reverts.md): A superseded quota returned after its minimum was raised
 - [new_key_strands_device](fleet/new_key_strands_device.md): A device whose neighbors were all replaced kept the former manifest
+- [outdated_plan_drops_input](fleet/outdated_plan_drops_input.md): A plan from an outdated backup dropped acknowledged inputs without consent
+- [outdated_plan_moves_usage](fleet/outdated_plan_moves_usage.md): A plan from an outdated backup gave the usage and the heads to other farms and rows
 - [plan_stuck_behind_replacement](fleet/plan_stuck_behind_replacement.md): A plan did not pass a replaced cut vertex
 - [planned_sites_down](fleet/planned_sites_down.md): A rotation stopped all rounds after planned site members had died
 - [quota_reverts_after_drop](fleet/quota_reverts_after_drop.md): A quota reverted after `--drop-parameters`
 - [quota_reverts_after_epoch](fleet/quota_reverts_after_epoch.md): A quota of a new epoch reverted when a lost device returned
 - [quota_reverts_after_high_version](fleet/quota_reverts_after_high_version.md): A quota reverted after a rotation had dropped an implausible version
+- [readded_device_loses_suspension](fleet/readded_device_loses_suspension.md): A device that was removed and added again between two updates lost its suspension
 - [recovery_ignores_minority_order](fleet/recovery_ignores_minority_order.md): A recovery ignored an order that a minority of its devices held
 - [recovery_revives_removed_parameter](fleet/recovery_revives_removed_parameter.md): A recovery revived a removed parameter
 - [refused_list_returns_with_device](fleet/refused_list_returns_with_device.md): Partly open: a refused suspension list took effect
@@ -138,8 +155,10 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [replicas_change_drops_input](fleet/replicas_change_drops_input.md): A change from `input_replicas = 0` dropped an acknowledged input
 - [restart_after_switch_loses_binding](fleet/restart_after_switch_loses_binding.md): A restart after a switch lost the binding answer (open for a device that never had it) (**open**)
 - [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state (**open** for a manifest that is submitted during an outage)
+- [restored_allotments_change_stage](fleet/restored_allotments_change_stage.md): Restored allotments got another stage name, and began at 0
 - [restored_plan_keeps_operator_key](fleet/restored_plan_keeps_operator_key.md): A second rotation from a backup left the stolen operator key valid
 - [restored_plan_revives_key](fleet/restored_plan_revives_key.md): A plan from a backup made a revoked key valid again
+- [restored_stage_backdates_usage](fleet/restored_stage_backdates_usage.md): An earlier plan's date erased the usage that a later plan stated
 - [resume_keeps_suspension](fleet/resume_keeps_suspension.md): With an `absence_timeout`, `resume` left a silent device suspended
 - [retained_values_dropped](fleet/retained_values_dropped.md): A rotation reported values as retained that its switch dropped
 - [retried_order_refused_then_decided](fleet/retried_order_refused_then_decided.md): A repeated order got a 409, and was then decided
@@ -152,6 +171,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [rotation_removes_default_cap](fleet/rotation_removes_default_cap.md): A rotation from a backup removed a cap that had its default
 - [rotation_repeats_cycle_numbers](fleet/rotation_repeats_cycle_numbers.md): A late rotation after an unsubmitted plan repeated cycle numbers
 - [rotation_reverts_default](fleet/rotation_reverts_default.md): A rotation from a backup with a higher version reverted a cap
+- [rotation_runs_abandoned_reset](fleet/rotation_runs_abandoned_reset.md): A key rotation carried out the reset of a plan that never ran
 - [same_version_copy_erases_state](fleet/same_version_copy_erases_state.md): A copied manifest with the running version number erased the log
 - [second_epoch_reverts_inputs](fleet/second_epoch_reverts_inputs.md): A second epoch resumed the log from before the first
 - [serial_replacements](fleet/serial_replacements.md): One plan for each replaced device started a second log
@@ -170,19 +190,23 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [suspend_stale_device_list](fleet/suspend_stale_device_list.md): `suspend` at a returning agent resumed an added device
 - [suspended_devices_pass_readiness](fleet/suspended_devices_pass_readiness.md): A plan that needed dead, suspended devices was accepted
 - [suspended_members_called_down](fleet/suspended_members_called_down.md): `update-manifest` called suspended council members "down"
+- [suspended_region_loses_state](fleet/suspended_region_loses_state.md): Suspending an unreachable region lost the state of the whole mesh (K2)
 - [suspension_accepts_unknown_name](fleet/suspension_accepts_unknown_name.md): `set_suspension` acknowledges a name that is no device
 - [suspension_blocks_downstream](fleet/suspension_blocks_downstream.md): One suspended device blocked every reader of an iteration
 - [suspension_blocks_fleet_change](fleet/suspension_blocks_fleet_change.md): A large suspension blocked every fleet change
 - [suspension_undone_across_floor](fleet/suspension_undone_across_floor.md): One `suspend` undid another across a fleet change
 - [switch_drops_binding_answer](fleet/switch_drops_binding_answer.md): A switch dropped the cycle's binding answer
 - [switch_erases_subscriptions](fleet/switch_erases_subscriptions.md): A manifest switch erased subscriptions and `last_settled`
+- [switch_outruns_manifest](fleet/switch_outruns_manifest.md): The mesh switched before a manifest had spread (**open**)
 - [switch_restarts_absence_timeout](fleet/switch_restarts_absence_timeout.md): A switch restarted the absence timeout
 - [switch_signs_under_second_boot](fleet/switch_signs_under_second_boot.md): A site leader was missing after a switch
 - [unsubmitted_epoch_binds_twice](fleet/unsubmitted_epoch_binds_twice.md): An ordinary plan started the epoch of a plan that was never submitted
 - [unsubmitted_epoch_discards_checkpoint](fleet/unsubmitted_epoch_discards_checkpoint.md): An unsubmitted epoch turned the next one into a recovery (**open**)
 - [unsubmitted_plan_blocks_mesh](fleet/unsubmitted_plan_blocks_mesh.md): An unsubmitted plan without replicas made absent devices missing
 - [unsubmitted_plan_revokes_cap](fleet/unsubmitted_plan_revokes_cap.md): A plan that was never submitted cost an acknowledged cap
+- [unsubmitted_reset_refills_allotment](fleet/unsubmitted_reset_refills_allotment.md): A reset that was never submitted refilled the allotments
 - [unsubmitted_short_period_runs](fleet/unsubmitted_short_period_runs.md): The period of a plan that was never submitted took effect
+- [wiped_device_cannot_bind](fleet/wiped_device_cannot_bind.md): After a change of its address, a device that lost its stored manifest never started again
 - [wrong_address_stops_agents](fleet/wrong_address_stops_agents.md): A mistyped address stopped an agent for good
 
 ## ledger
@@ -197,13 +221,21 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [endless_health_pages](ledger/endless_health_pages.md): A corrupt holder could keep the recorder fetching health reports
 - [export_only_gaps](ledger/export_only_gaps.md): `export` listed no gap in an interval without a recorded cycle
 - [full_disk_log_exit](ledger/full_disk_log_exit.md): `record` panicked if its log was on the full disk
+- [gap_fill_hides_faults](ledger/gap_fill_hides_faults.md): A recorder that filled a gap fetched no reports
 - [held_back_device_billed](ledger/held_back_device_billed.md): The neighbor of a corrupt leaf was billed for water that it did not get
+- [late_report_in_neither_ledger](ledger/late_report_in_neither_ledger.md): A report that came after the ledger was moved was in no export
+- [ledger_falls_behind_valves](ledger/ledger_falls_behind_valves.md): With 4,000 valves, the ledger fell behind and its reports expired
 - [ledger_foreign_key_blocks_correction](ledger/ledger_foreign_key_blocks_correction.md): A user's foreign key blocked the correction of a bill
 - [ledger_math_index_stops_recording](ledger/ledger_math_index_stops_recording.md): An index with `floor` stopped the recording
+- [mqtt_zeroes_allocation_after_rotation](ledger/mqtt_zeroes_allocation_after_rotation.md): After a move of the ledger, MQTT replaced allocations with 0
+- [old_boots_evict_new_reports](ledger/old_boots_evict_new_reports.md): Reports of old boots made a replica evict new ones
 - [old_ledger_read_only](ledger/old_ledger_read_only.md): A ledger of 0.2.0 did not open on read-only storage
+- [outage_water_billed_to_next_farm](ledger/outage_water_billed_to_next_farm.md): Water of a cycle without a round went to the device's later farm
 - [pending_needs_agent](ledger/pending_needs_agent.md): Pending cycles stayed out of the ledger while the mesh was off
+- [period_change_misdates_outage_water](ledger/period_change_misdates_outage_water.md): A cut-off device dated its water under a former period
 - [power_failure_unbilled](ledger/power_failure_unbilled.md): After a power failure, a delivered cycle was not billed
 - [provisional_copy_recorded](ledger/provisional_copy_recorded.md): The ledger kept a provisional copy of a round
+- [pubsub_starves_ledger](ledger/pubsub_starves_ledger.md): Publications took a recorder's airtime
 - [record_loses_moved_sites](ledger/record_loses_moved_sites.md): `record` lost every cycle after all sites had moved
 - [recorder_agent_wrong_clock](ledger/recorder_agent_wrong_clock.md): `record` stored nothing through an agent with a wrong clock
 - [recorder_lacks_former_manifest](ledger/recorder_lacks_former_manifest.md): A recorder lacked the manifest of rounds that the sites still held
@@ -217,9 +249,12 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [restored_ledger_not_corrected](ledger/restored_ledger_not_corrected.md): A running recorder did not correct a restored ledger again
 - [retired_device_unbilled](ledger/retired_device_unbilled.md): A device that was retired while the recorder was down was unbilled
 - [rollback_breaks_ledger](ledger/rollback_breaks_ledger.md): A rollback made genuine cycles invalid, and stopped `record`
+- [rotation_unbills_retired_device](ledger/rotation_unbills_retired_device.md): After a key rotation, a retired device's reports were refused
 - [silent_device_fails_verify](ledger/silent_device_fails_verify.md): One failed device made `export` and `verify` exit with 3 for good
 - [stage_order_lost_cycle](ledger/stage_order_lost_cycle.md): A delivered cycle was refused if an iteration preceded the allocation
+- [standby_neighbor_released](ledger/standby_neighbor_released.md): The ledger released water that a corrupt standby neighbor had held back
 - [switch_starves_corrections](ledger/switch_starves_corrections.md): After a switch of the manifest, the recorder fetched no late receipt
+- [unwritable_archives_stop_reports](ledger/unwritable_archives_stop_reports.md): Reports stopped while no replica could write its archive
 - [utc_offset_ignored](ledger/utc_offset_ignored.md): A UTC offset after fractional seconds was ignored
 - [verify_former_operator_key](ledger/verify_former_operator_key.md): `verify` passed a cycle that was forged with a former operator key
 - [verify_partial_index](ledger/verify_partial_index.md): `verify` passed an index that doubled the export
@@ -281,8 +316,10 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [limit_printed_in_full](planner/limit_printed_in_full.md): An error printed a limit of 309 digits
 - [marker_as_share](planner/marker_as_share.md): A dash as an observer's share made it pump
 - [neighbor_zone_unresolved](planner/neighbor_zone_unresolved.md): A device with a routable address could not reach a link-local neighbor
+- [new_rows_shift_stored_heads](planner/new_rows_shift_stored_heads.md): A plan that renumbered the aquifer's rows gave each well the head of another cell
 - [ordinary_files_refused](planner/ordinary_files_refused.md): Four ordinary files were refused by this release's new checks
 - [overrides_written_twice](planner/overrides_written_twice.md): Settings were refused for a workflow that `write_directory` had saved
+- [own_initial_heads_refused](planner/own_initial_heads_refused.md): The planner refused a column that the workflow read
 - [pandas_labels_ignored](planner/pandas_labels_ignored.md): pandas labels that spelled the nodes differently were read by position
 - [pandas_one_axis_reordered](planner/pandas_one_axis_reordered.md): A matrix with labels on one axis was reordered on that axis only
 - [period_in_months](planner/period_in_months.md): `period = "5M"` was five months
@@ -291,9 +328,13 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [recharge_negative_grouped_digits](planner/recharge_negative_grouped_digits.md): An unquoted `-1,200` was read as -1
 - [recharge_row_ignored](planner/recharge_row_ignored.md): `row` in recharge.csv was ignored beside `node_id`
 - [recharge_series_ignores_index](planner/recharge_series_ignores_index.md): A pandas Series of recharges was read by position
+- [renamed_parameter_refills_allotment](planner/renamed_parameter_refills_allotment.md): A new parameter name refilled a farm's allotment
 - [replan_sort_and_add](planner/replan_sort_and_add.md): Sorting and adding a device in one plan mirrored the aquifer
+- [reset_in_months_read_as_minutes](planner/reset_in_months_read_as_minutes.md): `every 3M` reset an allotment every three minutes
 - [respelled_farm_drops_cap](planner/respelled_farm_drops_cap.md): Respelling a farm dropped the cap that was set for it
+- [second_allocation_refills_allotment](planner/second_allocation_refills_allotment.md): A second allocation stage refilled every allotment of the first
 - [second_caps_file_refusal](planner/second_caps_file_refusal.md): A plan with two caps files was refused
+- [storage_heading_drops_transient](planner/storage_heading_drops_transient.md): Another heading for the storage made a transient aquifer steady
 - [summary_size_underestimated](planner/summary_size_underestimated.md): `plan` accepted built-in statistics that stop all rounds
 - [unrelated_file_blocks_plan](planner/unrelated_file_blocks_plan.md): An unrelated workbook blocked a plan
 - [valid_ranges_setting_overwritten](planner/valid_ranges_setting_overwritten.md): A data file replaced a stage's own valid range
@@ -356,13 +397,19 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-G2](rounds/K-G2.md): The fault search excused too many lost inputs
 - [K-G8](rounds/K-G8.md): The limits of the restart loop had been raised
 - [K-G9](rounds/K-G9.md): The test of a wiped member of two had been loosened
+- [K13_swapped_disks](rounds/K13_swapped_disks.md): The inputs of two swapped disks have no order (K13)
+- [K16_state_with_one_copy](rounds/K16_state_with_one_copy.md): A write was confirmed with one copy (K16)
+- [K38_short_entry_tag](rounds/K38_short_entry_tag.md): A short tag hid a false input in one of 1,023 rounds (K38)
+- [K41_summary_from_the_future](rounds/K41_summary_from_the_future.md): A corrupt leader dated a round's inputs ahead (K41) (**open**)
 - [binding_after_outage](rounds/binding_after_outage.md): Site members that had missed the binding round never got its answer
 - [binding_fetch_dropped](rounds/binding_fetch_dropped.md): A release to all devices dropped the fetches of the binding round (fixed)
 - [binding_rerun_stalls](rounds/binding_rerun_stalls.md): The binding allocation did not return after a power failure (fixed)
 - [binding_rerun_without_configuration](rounds/binding_rerun_without_configuration.md): No proposer ran the binding round again after a power failure (fixed)
 - [binding_uses_stale_summary](rounds/binding_uses_stale_summary.md): A binding round used a whole region's summary of the previous cycle
+- [boot_binds_ended_cycle](rounds/boot_binds_ended_cycle.md): A fleet that booted at the end of a cycle bound it after its end
 - [boot_lacks_configuration](rounds/boot_lacks_configuration.md): A restarted device did not fetch the configuration of its outcome (fixed)
 - [budget_wait_restarts](rounds/budget_wait_restarts.md): The airtime budget's wait left no time for the round (partly fixed) (**open**)
+- [busy_clients_stop_binding_rounds](rounds/busy_clients_stop_binding_rounds.md): Busy clients stopped the binding rounds
 - [busy_devices_stall_batch](rounds/busy_devices_stall_batch.md): Fast sensors stalled their region's batch
 - [concluded_phase_unanswered](rounds/concluded_phase_unanswered.md): Signers ignored a request for a phase that they had concluded (fixed)
 - [configuration_after_outcome](rounds/configuration_after_outcome.md): A new configuration reached devices after their outcome (fixed)
@@ -371,6 +418,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [crash_loop_table_limit](rounds/crash_loop_table_limit.md): A leader's crash loop used up its tables
 - [cut_vertex_holds_council](rounds/cut_vertex_holds_council.md): One dead device cut six council members off (fixed; five devices still can) (**open**)
 - [dead_devices_elected](rounds/dead_devices_elected.md): Repair gave the seats of dead members to other dead devices
+- [dead_neighbors_count_as_robust](rounds/dead_neighbors_count_as_robust.md): Dead neighbors counted toward 3-robustness
 - [dead_replacements](rounds/dead_replacements.md): Members that died two at a time were replaced by earlier dead ones
 - [decision_never_released](rounds/decision_never_released.md): A decided binding round never reached the devices (fixed)
 - [degraded_mesh_lists_working_devices_absent](rounds/degraded_mesh_lists_working_devices_absent.md): Working devices stayed absent after more than ten were off
@@ -380,14 +428,16 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
 - [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
-- [forged_forecast_blocks_agent](rounds/forged_forecast_blocks_agent.md): A forged forecast blocked the agent that merged it
 - [forged_ballot_diverts_votes](rounds/forged_ballot_diverts_votes.md): A forged ballot could divert votes (**open** for long requests)
+- [forged_decision_restarts_proof_fetch](rounds/forged_decision_restarts_proof_fetch.md): A forged decision restarted the fetch of a neighbor's proof without end (**open**)
+- [forged_forecast_blocks_agent](rounds/forged_forecast_blocks_agent.md): A forged forecast blocked the agent that merged it
 - [fresh_call_blocks_boot](rounds/fresh_call_blocks_boot.md): A `fresh=true` call during the binding iteration delayed a restarted device
 - [full_disks_break_quorum](rounds/full_disks_break_quorum.md): Full disks on a third of the devices stopped the binding rounds
 - [full_disks_in_site](rounds/full_disks_in_site.md): Three full disks in a collecting site stopped the mesh (**open**)
 - [full_disks_return_to_council](rounds/full_disks_return_to_council.md): Members that were replaced for full disks got their seats back, and all rounds stopped
 - [full_disks_stop_rounds](rounds/full_disks_stop_rounds.md): Three full disks among 36 devices stopped all rounds
 - [future_round_fetches](rounds/future_round_fetches.md): A request for a round that does not exist drew a fetch every second
+- [heavy_loss_drains_airtime_budget](rounds/heavy_loss_drains_airtime_budget.md): Minutes of heavy loss made the next cycle late
 - [hedge_behind_own_queue](rounds/hedge_behind_own_queue.md): A leader asked spare signers while its request was still queued
 - [late_recoveries](rounds/late_recoveries.md): Partly open: some recoveries of real agents take over 30 s (**open**)
 - [leader_crash_loop_exhausts_tables](rounds/leader_crash_loop_exhausts_tables.md): Twelve restarts of a leader stopped the rounds until the scheduled one
@@ -405,7 +455,9 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [rank_change_delays_reminder](rounds/rank_change_delays_reminder.md): A restart changed the ranks twice, which delayed the reminder of an endorsement
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
+- [repairs_outlast_their_faults](rounds/repairs_outlast_their_faults.md): A mesh bound no cycle for 20 minutes after its faults had ended
 - [repeated_records_outlast_overload](rounds/repeated_records_outlast_overload.md): Replies to repeated records outlasted an overload
+- [replaced_sites_never_save_state](rounds/replaced_sites_never_save_state.md): The replacement of a binding round's sites stopped all later cycles
 - [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
 - [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
@@ -418,6 +470,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [site_needs_corrupt_member](rounds/site_needs_corrupt_member.md): One corrupt site member got honest devices suspended (fixed) (**open**)
 - [slow_failover](rounds/slow_failover.md): Dead collecting members cost a reading 34 to 90 s (**open**)
 - [slow_writes_interrupt_views](rounds/slow_writes_interrupt_views.md): Partly open: writes of a few seconds stalled the rounds of a small mesh (**open**)
+- [stale_outcome_settles](rounds/stale_outcome_settles.md): An outcome that arrived cycles late was labeled settled
 - [stale_poll_omits_acknowledged_input](rounds/stale_poll_omits_acknowledged_input.md): The answer to an old poll bound a later cycle
 - [stealth_firmware_stops_rounds](rounds/stealth_firmware_stops_rounds.md): A corrupt first proposer stopped a mesh with a short period (**open**)
 - [streaming_regression](rounds/streaming_regression.md): Streaming sensors made every region run two roll calls (**open**)
@@ -457,17 +510,20 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [hung_root_disks_stop_jacobi](solvers/hung_root_disks_stop_jacobi.md): Three hung disks in a root kept `jacobi` partial in every cycle
 - [iterate_tag_returns_to_binding_round](solvers/iterate_tag_returns_to_binding_round.md): The tag of an iteration could return to an earlier round
 - [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
+- [iteration_stops_rounds](solvers/iteration_stops_rounds.md): An iteration delayed or stopped the next binding round
 - [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)
 - [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled (**open** within rounding of 0)
 - [iterations_on_slow_radio](solvers/iterations_on_slow_radio.md): Restarts during an iteration at 50 kbit/s delay the heads by minutes
 - [jacobi_blocks_downstream](solvers/jacobi_blocks_downstream.md): A stage that reads a Jacobi solve never settled
 - [jacobi_restart_loses_binding](solvers/jacobi_restart_loses_binding.md): Restarted signers lost the binding round of a Jacobi solve
 - [jacobi_single_attempt](solvers/jacobi_single_attempt.md): Jacobi gave up after one attempt
+- [last_digits_of_error_bound](solvers/last_digits_of_error_bound.md): `error_bound` was 0 for a rounded value
 - [least_squares_false_infeasible](solvers/least_squares_false_infeasible.md): Least squares called independent features dependent
 - [oversized_summary_stall](solvers/oversized_summary_stall.md): Large statistics stopped the log
 - [power_method_pause_not_converged](solvers/power_method_pause_not_converged.md): The power method does not converge after one pause
 - [reducer_context_is_empty](solvers/reducer_context_is_empty.md): A reducer's map saw an empty context
 - [reducer_nan_term_dropped](solvers/reducer_nan_term_dropped.md): A reducer's NaN term was dropped
+- [repeater_never_settles_with_groups](solvers/repeater_never_settles_with_groups.md): A device in a group without a contributor never settled
 - [restart_splits_iteration_votes](solvers/restart_splits_iteration_votes.md): A power failure during the vote on an iteration left its round unfinished (**open** for lost disks)
 - [restarted_host_loses_its_unit](solvers/restarted_host_loses_its_unit.md): A restarted host lost its unit, and the iteration ran out of airtime
 - [root_below_iteration_quorum](solvers/root_below_iteration_quorum.md): A root with five live members lost the binding heads of an iteration
@@ -480,7 +536,25 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [stale_iterate_on_link](solvers/stale_iterate_on_link.md): A restarted host used an older iterate than before its restart
 - [tolerance_ignored_by_caps](solvers/tolerance_ignored_by_caps.md): The allocation ignored a small tolerance
 - [transient_bound_overstated](solvers/transient_bound_overstated.md): The bound of transient heads claimed to cover earlier steps
+- [unbounded_feature_breaks_regression](solvers/unbounded_feature_breaks_regression.md): A regression on a feature without limits failed in every round
 - [warm_start_never_reaches_zero](solvers/warm_start_never_reaches_zero.md): A regression never settled on zero
+
+## state
+
+- [K19](state/K19.md): The errors of a transient aquifer's steps added up beyond `error_bound` (K19)
+- [K21](state/K21.md): Heads after a long gap had an error outside their bound (K21)
+- [K22](state/K22.md): `curtail` read older heads after an abandoned iteration (K22)
+- [allotment_stays_stopped_after_resets](state/allotment_stays_stopped_after_resets.md): An allotment stayed stopped after later resets
+- [clock_correction_refills_allotment](state/clock_correction_refills_allotment.md): One binding round on wrong clocks refilled every allotment, and erased the drawdown
+- [curtailment_scales_demand](state/curtailment_scales_demand.md): Curtailment scaled the demand of the built-in workflow
+- [edited_offset_moves_reset](state/edited_offset_moves_reset.md): Editing a reset's offset could skip or repeat that reset
+- [exact_correction_stops_irrigation](state/exact_correction_stops_irrigation.md): An exact correction of the clocks stopped irrigation for good
+- [initial_usage_survives_reset](state/initial_usage_survives_reset.md): `used_m3` survived a reset before the first binding round
+- [late_correction_stops_irrigation](state/late_correction_stops_irrigation.md): Clocks that ran up to the heads' time stopped an allocation that reads no head
+- [partial_share_loses_heads](state/partial_share_loses_heads.md): A stage that failed or waited in one binding round lost its state (K4)
+- [period_change_scales_pumping](state/period_change_scales_pumping.md): After a change of `period`, an aquifer withdrew a multiple of the allocated water
+- [preview_omits_reset](state/preview_omits_reset.md): A preview omitted the next cycle's reset
+- [previous_balance_reads_usage](state/previous_balance_reads_usage.md): `previous.balance` read the usage at one device of a group, and 0 at the others
 
 ## testbed
 
@@ -493,13 +567,14 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 
 ## upgrades
 
+- [delayed_quota_overrides_later_one](upgrades/delayed_quota_overrides_later_one.md): Every value of release 0.4.0 had the same version
 - [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): An earlier build of 0.4.0 takes a newer state for damage
 - [gradual_upgrade](upgrades/gradual_upgrade.md): An upgrade that visited the council a few devices at a time never resumed
 - [interrupted_extraction_fills_disk](upgrades/interrupted_extraction_fills_disk.md): Each interrupted extraction left a copy of the executable
 - [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned
 - [rolling_upgrade](upgrades/rolling_upgrade.md): Two builds of 0.4.0 connect and exclude each other
-- [slow_source_stalls_release](upgrades/slow_source_stalls_release.md): One slow neighbor delayed every second block of a release
 - [slot_log_returns_older_state](upgrades/slot_log_returns_older_state.md): A bad block and a second fault returned an older state as the latest
+- [slow_source_stalls_release](upgrades/slow_source_stalls_release.md): One slow neighbor delayed every second block of a release
 - [two_power_losses_lose_state](upgrades/two_power_losses_lose_state.md): Power losses in two successive boots lost the stored state
 - [upgrade_after_large_epoch](upgrades/upgrade_after_large_epoch.md): An upgraded mesh never decided if its epoch had left few devices
 - [upgrade_before_first_round](upgrades/upgrade_before_first_round.md): An upgrade from 7fad743 before its first decision never resumed
@@ -511,7 +586,11 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 
 ## valve
 
+- [K30](valve/K30.md): A report under a mistyped `claim_id` was billed as further water
 - [checkpoint_skips_billed_cycle](valve/checkpoint_skips_billed_cycle.md): A valve controller with an intact checkpoint skipped a billed cycle
+- [early_restart_refuses_claim](valve/early_restart_refuses_claim.md): An agent that restarted during an outage refused its next claim
+- [outage_water_stops_after_one_cycle](valve/outage_water_stops_after_one_cycle.md): The example controller stopped its outage water, closed valves at an upgrade, and ended on a NaN
+- [recent_claim_forgotten](valve/recent_claim_forgotten.md): A repeated report was billed twice, since idle cycles displaced its claim
 - [valve_clock_ahead_skips_cycle](valve/valve_clock_ahead_skips_cycle.md): A boot with a clock in the next cycle skipped a round
 - [valve_clock_jump_stalls](valve/valve_clock_jump_stalls.md): A short forward jump of the clock stopped the valve controller for the length of the jump
 - [valve_leaf_clock_delivers_late](valve/valve_leaf_clock_delivers_late.md): A leaf followed a step of its own clock for seconds
