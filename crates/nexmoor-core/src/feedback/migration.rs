@@ -18,6 +18,8 @@ pub(crate) struct StateSources<'a> {
     pub log_version: u32,
     /// Whether `states` is that of the region that has had the same devices and elements. Otherwise it has every region's.
     pub is_same_region: bool,
+    /// Whether the manifest of that log is not an ancestor of the new one, as after the theft of a key.
+    pub is_diverged: bool,
     /// Tables of the first manifest have no state before its first binding round, nor have those of a stateless workflow.
     pub states: Vec<&'a RegionState>,
 }
@@ -73,15 +75,15 @@ pub(crate) fn derive_state(
         let (spec, mut series) =
             (&manifest.workflow.stages[stage_index], create_series(environment, stage_index, region));
         let lost = Series::new(spec, StateStatus::Lost, Vec::new());
-        let StateSources { log_version, is_same_region, states } = match sources {
+        let StateSources { log_version, is_same_region, is_diverged, states } = match sources {
             _ if history.first_manifest == manifest.version => return series,
             None => return lost,
             Some(sources) => sources,
         };
         let earlier = Vec::from_iter(states.iter().filter_map(|state| state.find_series(spec)));
-        // The earlier log may be that of a manifest which this one does not descend from, as after the theft of a key.
-        let expects_all_keys =
-            history.layout_manifest <= *log_version && (*log_version > 1 || !states.is_empty());
+        // `history` says nothing about a diverged manifest, which may have ended any element that its states lack.
+        let expects_all_keys = (*is_diverged || history.layout_manifest <= *log_version)
+            && (*log_version > 1 || !states.is_empty());
         if states.iter().any(|state| state.series.is_empty())
             || earlier.iter().any(|series| series.status == StateStatus::Lost)
             || (expects_all_keys && earlier.is_empty())

@@ -117,9 +117,9 @@ pub(super) fn list_state_sources<'a>(
     plan: &DerivationPlan,
     tables: &'a BTreeMap<Digest, Arc<CarriedTable>>,
 ) -> Option<StateSources<'a>> {
-    let StatePlan { log_version, is_same_region, tables: ids } = plan.state.as_ref()?;
+    let &StatePlan { log_version, is_same_region, is_diverged, tables: ref ids } = plan.state.as_ref()?;
     let states = ids.iter().filter_map(|id| Some(&**tables[id].table.get_states().last()?)).collect();
-    Some(StateSources { log_version: *log_version, is_same_region: *is_same_region, states })
+    Some(StateSources { log_version, is_same_region, is_diverged, states })
 }
 
 /// Returns the table of `plan`, or `None` if one of its tables is not in `tables`. The plan's region must be valid.

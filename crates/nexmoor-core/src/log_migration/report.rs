@@ -180,6 +180,10 @@ pub(super) fn build_report(
     let states =
         BTreeSet::from_iter(stateful_logs.clone().flat_map(EarlierLog::list_states).map(|(held, _)| held));
     let states = Vec::from_iter(states);
+    let is_diverged = |log: &&EarlierLog| {
+        let ancestry = &mesh.get_manifest().lineage.ancestry;
+        log.has_begun() && ancestry.find_ancestor(log.index.version, log.index.digest) == Some(false)
+    };
     let report = Report {
         node,
         // A start of the running manifest says nothing about the votes in the earlier logs.
@@ -207,6 +211,7 @@ pub(super) fn build_report(
             .unwrap_or_default(),
         min_state_version: find_min_state_version(member, &states),
         states,
+        diverged_versions: stateful_logs.clone().filter(is_diverged).map(|log| log.index.version).collect(),
         region_counts: stateful_logs
             .filter_map(|log| Some((log.index.version, log.index.find_region_count()?)))
             .collect(),

@@ -80,7 +80,7 @@ impl StateSelection<'_> {
             _ => None,
         });
         let log_version = get_log_version(checkpoint.round) as u32;
-        Some(StatePlan { log_version, is_same_region, tables: tables.collect() })
+        Some(StatePlan { log_version, is_same_region, tables: tables.collect(), ..StatePlan::default() })
     }
 }
 
@@ -410,6 +410,13 @@ impl<'a> ReportSet<'a> {
         self.has_all_reports(site_members) && self.list_holders(id).next().is_none()
     }
 
+    /// Returns whether two reporters, or the only one, state that the manifest of `log_version` is not an ancestor of the new
+    /// one. Only an epoch can follow such a manifest.
+    fn is_log_diverged(&self, log_version: u32) -> bool {
+        let witnesses = self.reports.iter().filter(|report| report.diverged_versions.contains(&log_version));
+        self.starts_epoch() && witnesses.count() >= self.reports.len().clamp(1, MIN_EPOCH_WITNESS_COUNT)
+    }
+
     /// Returns where the state is after the proven `checkpoint`, or without one. `None` says that further reports are needed.
     fn select_state<'b>(
         &self,
@@ -483,8 +490,9 @@ impl<'a> ReportSet<'a> {
                 site_members.insert(*id, members);
             }
         }
-        let plan =
-            DerivationPlan { region, copies, state: state.to_plan(self.mesh, region), locations: Vec::new() };
+        let state = (state.to_plan(self.mesh, region))
+            .map(|plan| StatePlan { is_diverged: self.is_log_diverged(plan.log_version), ..plan });
+        let plan = DerivationPlan { region, copies, state, locations: Vec::new() };
         let ids = collect_unique_ids(plan.list_table_ids());
         let locate_table = |id: Digest| {
             let unreported = site_members.get(&id).into_iter().flat_map(|members| members.iter());

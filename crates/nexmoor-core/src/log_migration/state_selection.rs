@@ -21,7 +21,7 @@ pub(super) struct StateCandidate {
 
 impl StateCandidate {
     pub fn to_plan(&self) -> StatePlan {
-        StatePlan { log_version: self.version.log_version, is_same_region: false, tables: self.ids.clone() }
+        StatePlan { log_version: self.version.log_version, tables: self.ids.clone(), ..StatePlan::default() }
     }
 }
 

@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{KeyPrefix, Manifest, StateHistory};
+use crate::crypto::Digest;
 
 /// The number of plans for which the key of a retired device is kept.
 const RETIRED_KEY_PLAN_COUNT: usize = 16;
@@ -45,6 +46,12 @@ impl Ancestry {
         ancestry
     }
 
+    /// Returns [`Manifest::find_ancestor`] for the manifest with `version` and `digest`.
+    pub(crate) fn find_ancestor(&self, version: u32, digest: Digest) -> Option<bool> {
+        (self.ancestors.first()?.0 <= version)
+            .then(|| self.ancestors.contains(&(version, digest.to_prefix())))
+    }
+
     /// Records the operator's consent, in the plan of `version`, to the losses with `names`.
     pub fn accept_losses(&mut self, names: impl IntoIterator<Item = String>, version: u32) {
         self.accepted_losses.extend(names.into_iter().map(|name| (name, version)));
@@ -60,9 +67,7 @@ impl Manifest {
     /// Returns whether this manifest was planned from `earlier`, in any number of steps. It is `None` if `earlier` precedes
     /// the listed ancestors, since a release that lists none has planned a step between the two.
     pub fn find_ancestor(&self, earlier: &Self) -> Option<bool> {
-        let ancestors = &self.lineage.ancestry.ancestors;
-        (ancestors.first()?.0 <= earlier.version)
-            .then(|| ancestors.contains(&(earlier.version, earlier.compute_digest().to_prefix())))
+        self.lineage.ancestry.find_ancestor(earlier.version, earlier.compute_digest())
     }
 
     /// Returns every key that this manifest knows, in the form of [`Ancestry::retired_keys`]: those of the retired, the

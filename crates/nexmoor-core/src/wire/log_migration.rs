@@ -193,6 +193,8 @@ pub struct Report {
     pub min_state_version: StateVersion,
     /// The version of each earlier manifest of which the device knows the number of regions, with that number.
     pub region_counts: Vec<(u32, u32)>,
+    /// The version of each earlier log on the disk whose manifest is not an ancestor of the new one.
+    pub diverged_versions: Vec<u32>,
 }
 
 impl Signable for Report {
@@ -232,6 +234,8 @@ pub struct StatePlan {
     pub log_version: u32,
     /// Whether `tables` is the one that has had the region's devices and elements. Otherwise it has every earlier region's.
     pub is_same_region: bool,
+    /// Whether the manifest of those tables is not an ancestor of the new one, as after the theft of a key.
+    pub is_diverged: bool,
     /// The ids of the tables.
     pub tables: Vec<Digest>,
 }

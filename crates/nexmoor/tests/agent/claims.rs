@@ -1,6 +1,7 @@
 //! Claims and delivery reports through HTTP, the Rust client and the command line. A cycle outlasts each test.
 
 use std::convert::Infallible;
+use std::fs;
 use std::time::{Duration, Instant, SystemTime};
 
 use nexmoor::agent::types::{ClaimRequest, DeliveryRequest};
@@ -131,11 +132,45 @@ async fn concurrent_clients_get_one_grant_and_its_report_outlasts_its_device() {
         summarize_reports(&wait_for_reports(&agents[1].client, &mesh.plan.mesh).await)[&grant.cycle];
     assert_eq!((delivery.granted, delivery.delivered, delivery.unreported), (Some(0.5), 0.25, 0.0));
 
-    std::fs::remove_dir_all(mesh.get_path("3/data")).unwrap();
+    fs::remove_dir_all(mesh.get_path("3/data")).unwrap();
     assert_eq!(
         get_refusal_code(&mesh.start_agent(3).client, "on an empty disk").await,
         "claim_history_unknown"
     );
+}
+
+#[tokio::test]
+async fn a_retired_device_resumes_only_to_send_its_stored_report() {
+    let (mesh, mut agents) = start_mesh(4).await;
+    let grant = agents[3].client.claim_cycle(&create_request("last"), TIMEOUT).await.unwrap();
+    for (name, prefixes) in [("nodes.csv", &["3,"][..]), ("links.csv", &["2,3,", "3,0,"])] {
+        let text = fs::read_to_string(mesh.get_path(name)).unwrap();
+        let is_kept = |line: &&str| !prefixes.iter().any(|prefix| line.starts_with(prefix));
+        fs::write(mesh.get_path(name), String::from_iter(text.split_inclusive('\n').filter(is_kept)))
+            .unwrap();
+    }
+    fs::create_dir(mesh.get_path("plan")).unwrap();
+    for name in ["manifest.bin", "operator.key"] {
+        fs::copy(mesh.get_path(name), mesh.get_path(&format!("plan/{name}"))).unwrap();
+    }
+    mesh.run_checked("plan . --out plan", 0, "Retired: 3");
+
+    // No holder runs between the report and the restart under the stored manifest.
+    agents[..3].iter_mut().for_each(TestAgent::kill_process);
+    agents[3].client.report_delivery(&DeliveryRequest::from_grant(&grant, 0.25)).await.unwrap();
+    agents[3].wait_for_status(|status| !status.is_in_contact).await;
+    mesh.run_checked(&format!("update-manifest plan --agent {}", agents[3].address), 0, "is stored");
+    drop(agents);
+    let mut agents = Vec::from_iter((0..4).map(|index| mesh.start_agent(index)));
+    agents[3]
+        .post_json("/v1/deliveries", r#"{"claim_id": "late", "delivered": 1, "age_s": 0}"#)
+        .assert_error(503, "device_retired");
+    assert_eq!(agents[3].wait_for_exit().await.code(), Some(4));
+
+    agents[0].wait_for_status(|status| status.manifest_version == 2).await;
+    let reports = wait_for_reports(&agents[0].client, &mesh.plan.mesh).await;
+    assert_eq!(summarize_reports(&reports)[&grant.cycle].delivered, 0.25);
+    mesh.run_checked("agent 3", 4, "device 3 is retired");
 }
 
 #[tokio::test]

@@ -232,6 +232,31 @@ async fn keep_values_does_not_override_a_default_that_the_epoch_changes() {
     assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["cap_m3"], Some(1.0));
 }
 
+/// The submission compares no value that is already unknown, so only `--keep-values` can refuse it.
+#[tokio::test]
+async fn keep_values_does_not_override_a_default_that_has_changed_while_the_value_was_unknown() {
+    let mesh = TestMesh::new(4);
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    write_cap_default(&mesh, &workflow, 9);
+    let mut agents = mesh.install_devices();
+    agents[0].submit_moisture(0.5).await;
+    let address = agents[0].address;
+    let run_at_agent = |command: &str, expected_code, expected_text| {
+        mesh.run_checked(&format!("{command} --agent {address}"), expected_code, expected_text);
+    };
+    run_at_agent("set-parameter cap_m3=7 --key plan/daily.key --timeout-s 60", 0, "saved");
+    agents.pop();
+    mesh.run_checked("plan . --out plan --new-epoch --lost 3", 0, "New epoch");
+    run_at_agent("update-manifest plan", 0, "is stored");
+    agents[0].wait_for_status(|status| json!(status.answers[0].reason) == "unknown_values").await;
+    write_cap_default(&mesh, &workflow, 1);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    run_at_agent("update-manifest plan --keep-values", 1, "cap_m3=7, but it would override a default");
+    run_at_agent("set-parameter --default cap_m3 --key plan/daily.key --timeout-s 60", 0, "saved");
+    run_at_agent("update-manifest plan --keep-values", 0, "signed and in force");
+    assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["cap_m3"], Some(1.0));
+}
+
 #[tokio::test]
 async fn reset_values_signs_the_defaults_of_the_values_that_are_still_unknown() {
     let (mesh, agents) = plan_epoch_after_loss().await;

@@ -197,6 +197,26 @@ async fn a_rotation_that_restores_an_allotment_which_a_stolen_key_has_ended_does
     assert_eq!(answer["reason"], "state_lost", "{answer}");
 }
 
+/// The backup has an unsubmitted version 2 of its own, and the plan after the rotation changes the stored elements.
+#[tokio::test]
+async fn a_plan_after_that_rotation_does_not_refill_the_allotment_either() {
+    let (mesh, agents) = start_exhausted_mesh().await;
+    mesh.run_checked("plan . --out backup", 0, "Manifest version 2");
+    write_allotment(&mesh, "none");
+    mesh.run_checked("plan . --out plan --accept-loss balance", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    write_allotment(&mesh, &ALLOTMENT.to_string());
+    replace_text(&mesh, "caps.csv", "never\n", "never\nfarm,Mill,none,9,never\n");
+    replace_text(&mesh, "nodes.csv", "address\n0,", "farm,address\n0,Mill,");
+    mesh.run_checked("plan . --out backup", 0, "state: continues");
+    mesh.update_manifest("backup --start-epoch", &agents, 100_002).await;
+    agents[0].wait_for_fresh_answer().await;
+    let answer = json!(agents[0].client.get_answer("balance").await.unwrap());
+    assert_eq!(answer["reason"], "state_lost", "{answer}");
+}
+
 #[tokio::test]
 async fn an_agent_refuses_a_narrowing_that_the_planner_has_not_seen() {
     let mesh = TestMesh::new(1);

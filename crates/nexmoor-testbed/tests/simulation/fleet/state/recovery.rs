@@ -344,3 +344,33 @@ fn known_issue_a_region_that_fails_before_its_backup_stops_the_rounds_despite_a_
     run.simulation.submit_suspension(entry, devices.iter().map(|node| node.0.to_string()).collect()).unwrap();
     assert_state_continues(&mut run, "direct", 5, LARGE_DEVICE_COUNT - holders.len());
 }
+
+/// Declares a region and its site members lost, after or before they have saved the state that follows cycle 2.
+fn check_epoch_without_region(is_saved: bool) {
+    let deployment = build_grid_district();
+    let mut run = start_district(&deployment);
+    let (_, holders) = list_region_holders(&run);
+    run.run_until(2, if is_saved { 50.0 } else { 4.0 });
+    while count_settled_devices(&run, 2, GROUNDWATER) < LARGE_DEVICE_COUNT {
+        run.run_until(0, run.simulation.get_time_s() + 0.05);
+    }
+    crash_devices(&mut run, &holders, 4.0 * PERIOD_S);
+    let entry = submit_epoch(&mut run, &deployment, &holders);
+    run.run_until(5, 30.0);
+    run.simulation.keep_values(entry, 2);
+    run.run_until(8, 50.0);
+    assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+    assert_state_continues(&mut run, "direct", 9, LARGE_DEVICE_COUNT);
+}
+
+#[test]
+fn an_epoch_without_the_sites_of_a_region_continues_the_state_from_its_backup() {
+    check_epoch_without_region(true);
+}
+
+/// The backup has the table of the binding round, and no log migration computes the next state from that.
+#[test]
+#[should_panic(expected = "StateLost")]
+fn known_issue_an_epoch_loses_the_state_if_the_sites_of_a_region_fail_before_they_save() {
+    check_epoch_without_region(false);
+}
