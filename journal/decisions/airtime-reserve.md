@@ -49,7 +49,7 @@ I did not use the envelope's congestion delay for that signal, since it would al
 
 I had expected a slower pace to cost convergence. It gained, since the fast pace only made frames collide. The code derives the pace from the radio's relay time for the values' bytes, which is about 8 hop times on Wi-SUN and one on `ideal`.
 
-Stopping the units was not enough. A member that lacks one phase result fetches the round's whole history of them, 800 bytes each, and those replies kept the radio jammed for two minutes after the last iterate. That fetch is unchanged.
+Stopping the units was not enough. A member that lacks one phase result fetches the round's whole history of them, 800 bytes each, and those replies kept the radio jammed for two minutes after the last iterate. Fetches now [state what they hold](../bugs/solvers/iteration_stops_rounds.md).
 
 **Heavy loss.** 12 devices, the cycle after 7 minutes of loss, six meshes.
 
@@ -59,6 +59,19 @@ Stopping the units was not enough. A member that lacks one phase result fetches 
 | Wi-SUN, 85% loss | 30 to 51 | 19 to 61 |
 
 The second row has not improved, and I did not trace it.
+
+## Extra rounds beside the binding round
+
+A model tester traced a cycle of 39 s under the waiting clients. An extra round that was proposed 16 s before the window's end took 17 s. Its outcome arrived after the window, so the devices took it for the scheduled one and released their readings. Those asked for a further round, which was proposed 7 s before the binding outcomes left.
+
+| rules, 12 seeds of 12 cycles | seeds with a cycle over 30 s | slowest cycle |
+| --- | --- | --- |
+| the reserve alone | 6 | 39 s |
+| readings wait until the cycle is bound, and a batch for clients until its outcomes have crossed the mesh | 3 | one cycle lost |
+| **and no extra round in a congested window** | 0 | 28 s |
+
+The second row looked sufficient on the test's own seed. In its lost cycle, an extra round from early in the window was not decided until 29 s after the window. A round's planned time says little under congestion, so the third rule does not rely on it.
+A client that waits just after the window pays up to one crossing of the mesh, and one in a congested window waits for the scheduled round.
 
 ## A failed attempt: a generous reserve
 

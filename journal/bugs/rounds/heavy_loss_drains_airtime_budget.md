@@ -8,6 +8,6 @@ A model tester found it on 12 real agents (`heavy_loss_drains_airtime_budget`). 
 
 **Cost.** A drained device gives a binding round that is over a minute late only a quarter of its refill.
 
-**Test.** `the_cycle_after_minutes_of_heavy_loss_is_on_time` checks the scenario, but also passes without the fix, so it is no regression test yet. The six simulated meshes of the decision do show the difference.
+**Test.** `the_cycle_after_minutes_of_heavy_loss_is_on_time` needs waiting clients, without which it passes before the fix too. With them, `nexmoor simulate` of release f040e541 takes 124 s in the same scenario and seed.
 
 **Still open.** After 85% loss on Wi-SUN, the next cycle takes 19 to 61 s, as before.

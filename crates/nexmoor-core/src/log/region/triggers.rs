@@ -215,6 +215,10 @@ impl Triggers {
             _ if remaining_count == 0 => first,
             _ => first + environment.timing.get_batch_interval() / 4 * (1 << batch_count.saturating_sub(1)),
         };
+        // A round for clients would delay the outcomes of the binding round.
+        let position = environment.get_cycle_position();
+        let is_held = !request.is_recovery && context.latest.used_cycles.contains(position.cycle);
+        let time = if is_held { time.max(environment.binding_end) } else { time };
         // Until the cycle is bound, the batch may be part of the binding round.
         let is_optional =
             environment.get_due_cycle().is_none_or(|cycle| context.latest.used_cycles.contains(cycle));

@@ -134,6 +134,8 @@ pub(crate) enum Event {
     Receipt,
     /// A leader has airtime only for the binding round for this long.
     Pause(Duration),
+    /// An outcome shows that the current cycle is bound.
+    Bound,
     /// A member has begun to lead, and lacks the records that were confirmed before.
     Takeover,
     /// A storing member says that the latest round lacks this device.
@@ -223,6 +225,8 @@ pub(crate) struct Submitter {
     outcome_round: Round,
     /// The latest cycle with an outcome after its window, and when the first of those has arrived.
     first_outcome: Option<(u64, Instant)>,
+    /// The latest cycle that is known to be bound, and since when.
+    bound_cycle: Option<(u64, Instant)>,
     /// Since when a reading from after the window has waited for the scheduled round.
     hold_start: Option<Instant>,
     /// Whether a record is due after [`Event::Missed`], although nothing has changed.
@@ -271,6 +275,10 @@ impl Submitter {
                 let window_end = if is_in_window { window } else { period + window };
                 self.pause_end =
                     context.now + duration.min(window_end.saturating_sub(elapsed + context.timeout));
+            }
+            Event::Bound => {
+                self.bound_cycle.take_if(|(cycle, _)| *cycle != context.position.cycle);
+                self.bound_cycle.get_or_insert((context.position.cycle, context.now));
             }
             Event::Missed => {
                 self.is_missed = true;
@@ -397,7 +405,7 @@ impl Submitter {
                 && latest.input_id != draft.input_id
         };
         let outcome_time =
-            self.first_outcome.filter(|(cycle, _)| *cycle == position.cycle).map(|(_, time)| time);
+            self.bound_cycle.filter(|(cycle, _)| *cycle == position.cycle).map(|(_, time)| time);
         let end = outcome_time.unwrap_or(Instant::NEVER).min(window_end + context.round_timeout / 2);
         let is_new = now < end && self.latest.as_ref().is_some_and(is_superseded);
         let start = self.hold_start.take().or(is_new.then_some(now));

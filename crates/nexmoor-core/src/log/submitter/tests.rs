@@ -251,8 +251,10 @@ fn a_reading_from_after_the_window_waits_for_the_outcome_of_the_scheduled_round(
         ),
         []
     );
-    assert_eq!(device.run_pass(25.0, None), [FINAL, publish_to_all()]);
-    assert_eq!(device.store_input(26.0), [FINAL, publish_to_all()]);
+    // That outcome is of an earlier round, which binds no cycle.
+    assert_eq!([device.run_pass(25.0, None), device.run_pass(25.0, Some(Event::Bound))], [[], []]);
+    assert_eq!(device.run_pass(26.0, None), [FINAL, publish_to_all()]);
+    assert_eq!(device.store_input(27.0), [FINAL, publish_to_all()]);
 }
 
 #[test]

@@ -87,7 +87,7 @@ pub(super) fn advance_recovery(
         let leader = runtime.select_leader(&runtime.get_configuration().list_proposers());
         let fetch = Fetch {
             id: computation.digest,
-            dependencies: Vec::from([Dependency::Computation(computation.digest)]),
+            dependencies: Vec::from([computation.describe_lacking_phases()]),
             holders: [
                 leader.as_slice(),
                 &site.members,

@@ -91,14 +91,15 @@ pub(crate) fn handle_release(
         lacking_phase.is_some() && describe_outcome(&mesh, computation, region, true).0 == progress;
     if !omits_iterations {
         if computation.get_progress() > Some(progress) {
-            let items = computation.list_items(&mesh, Some(region), true);
+            let held = computation.infer_held_phases(progress.phase_result_count);
+            let items = computation.list_lacking_items(&mesh, Some(region), true, held);
             items
                 .iter()
                 .filter(|_| header.is_repetition)
                 .for_each(|item| runtime.send_reply(header.author, item));
             return Verdict::Done;
         } else if computation.get_progress() < Some(progress) {
-            return lacking;
+            return Verdict::Lacking(Vec::from([computation.describe_lacking_phases()]));
         } else if let Some(phase) = lacking_phase {
             return Verdict::Lacking(Vec::from([Dependency::Details(phase, region)]));
         }

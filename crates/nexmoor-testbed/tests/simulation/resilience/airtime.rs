@@ -7,7 +7,7 @@ use nexmoor_core::manifest::{Medium, Radio};
 use nexmoor_plan::{Deployment, get_radio_profile, parse_workflow};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{SHARE, create_scenario, generate_with, list_settled_answers};
 use crate::schedules::SETTLE_S;
@@ -84,6 +84,7 @@ fn an_iteration_delays_no_later_binding_round() {
     assert_on_time(&list_allocation_times_s(&simulation, 3));
 }
 
+/// The clients wait for their acknowledgments, so their records ask for rounds throughout the loss.
 #[test]
 fn the_cycle_after_minutes_of_heavy_loss_is_on_time() {
     let options = GenerateOptions {
@@ -101,7 +102,8 @@ fn the_cycle_after_minutes_of_heavy_loss_is_on_time() {
         5.0,
         449.0,
     );
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let options = SimulationOptions { has_waiting_clients: true, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
     simulation.run_until(600.0);
     assert_on_time(&list_allocation_times_s(&simulation, 4)[3..]);
 }
