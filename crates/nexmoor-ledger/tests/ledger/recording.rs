@@ -186,8 +186,9 @@ fn records_the_allocation_of_a_round_that_is_replaced_during_an_iteration() {
     let scenario =
         generate_scenario(&GenerateOptions { cycle_duration_s: 90.0, input_window_s: 5.0, ..options })
             .unwrap();
-    // The first binding round starts too late for its iteration.
-    let scenario = scenario.add_fault(FaultKind::Pause, 0..36, 4.9, 60.0);
+    // The first binding round starts too late for its iteration, and the second pause covers the iteration's last check.
+    let scenario =
+        scenario.add_fault(FaultKind::Pause, 0..36, 4.9, 60.0).add_fault(FaultKind::Pause, 1..36, 81.0, 93.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     simulation.run_until(61.0);
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 400.0);

@@ -1,5 +1,6 @@
 //! States of the dashboard that the agents or the export must not contradict.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use nexmoor::testbed::fault::{Fault, FaultKind};
@@ -122,14 +123,26 @@ fn a_replay_counts_no_water_that_arrived_after_its_cycle() {
     let scenario = build_scenario(20.0);
     let offer_s = list_offers(&scenario)[0].0;
     // A fault in the scenario would move the first offer, so it is injected into the run that `offer_s` comes from.
-    let (mut simulation, pause_s) = (Simulation::new(&scenario, 1).unwrap(), offer_s - 0.001);
+    let (mut simulation, pause_s) = (Simulation::new(&scenario, 1).unwrap(), offer_s + 1e-6);
     simulation.run_until(pause_s);
     simulation.inject_fault(&Fault::new(FaultKind::Pause, 0..9, pause_s, 20.1)).unwrap();
     simulation.run_until(39.0);
+    // The round is decided, and only its first devices have the allocation before the pause.
+    let [timely, late] = [0.0..20.0, 20.0..40.0].map(|interval_s| {
+        BTreeMap::from_iter(simulation.get_history().iter().filter_map(|event| match event {
+            HistoryEvent::Answer(answer) if answer.binding_cycle == Some(0) && answer.stage_index == 1 => {
+                let volume = answer.value.as_ref().filter(|_| interval_s.contains(&answer.time_s))?[0];
+                Some((answer.node, volume))
+            }
+            _ => None,
+        }))
+    });
+    let has_late_water = late.iter().any(|(node, volume)| *volume > 0.0 && !timely.contains_key(node));
+    assert!(has_late_water, "timely: {timely:?}, late: {late:?}");
     let scenario = scenario.add_fault(FaultKind::Pause, 0..9, pause_s, 20.1);
     let dashboard = start_dashboard(Source::from_history(&scenario, simulation.take_history()).unwrap());
     let report = get_json(&dashboard.get_url(), "/api/report?from_s=0&before_s=20");
-    assert_eq!(report["cycles"][0]["water"]["released"], 0.0, "{report}");
+    assert_eq!(report["cycles"][0]["water"]["released"], timely.values().sum::<f64>(), "{report}");
 }
 
 #[test]
