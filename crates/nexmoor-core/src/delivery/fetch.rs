@@ -46,14 +46,24 @@ struct Holder {
     request_s: Option<f64>,
     /// The `request_s` of the latest page that was the last one, or has failed.
     checked_s: Option<f64>,
+    /// The `request_s` of the latest page that was the last one.
+    finished_s: Option<f64>,
+    /// The Unix time of the first failure since the latest valid index.
+    failure_s: Option<f64>,
 }
 
 impl Holder {
     fn finish_page(&mut self, is_last: bool) {
         self.step = Step::Idle;
         if is_last {
-            (self.checked_s, self.backlog_cycle) = (self.request_s, None);
+            (self.checked_s, self.finished_s, self.backlog_cycle) = (self.request_s, self.request_s, None);
         }
+    }
+
+    /// Ends a read that has failed at `unix_s`. The reports that the holder has listed still exist.
+    fn abandon_page(&mut self, unix_s: f64) {
+        (self.step, self.checked_s) = (Step::Idle, self.request_s);
+        self.failure_s.get_or_insert(unix_s);
     }
 
     /// Returns the start of the next page. The margin covers wrong clocks, and gives a new ledger the reports of the cycles
@@ -62,9 +72,10 @@ impl Holder {
         self.cursor.unwrap_or(TIME_CURSOR + (self.read_s.min(unix_s) - RETENTION_TIME.as_secs_f64()) as u64)
     }
 
-    fn handle_index(&mut self, page: Option<IndexPage>) {
+    fn handle_index(&mut self, unix_s: f64, page: Option<IndexPage>) {
         let is_valid = |page: &IndexPage| page.entries.is_sorted_by(|first, second| first.0 < second.0);
-        let Some(page) = page.filter(is_valid) else { return self.finish_page(true) };
+        let Some(page) = page.filter(is_valid) else { return self.abandon_page(unix_s) };
+        self.failure_s = None;
         if self.generation.replace(page.generation) != Some(page.generation) && self.cursor.is_some() {
             self.cursor = None;
         } else {
@@ -100,13 +111,29 @@ impl ReportFetch {
         Self { start_s, ..Self::default() }
     }
 
-    /// Returns the earliest cycle of the reports that a holder has listed, that are overdue, and that have not arrived.
+    /// Returns the latest Unix time from which more than half of the holders have been read to their ends. A recorder that
+    /// reaches fewer is cut off, so the failures of the others say nothing about their reports.
+    fn find_majority_time(&self) -> Option<f64> {
+        let mut times_s = Vec::from_iter(self.holders.values().filter_map(|holder| holder.finished_s));
+        times_s.sort_by(|first, second| second.total_cmp(first));
+        times_s.get(self.holders.len() / 2).copied()
+    }
+
+    /// Returns the earliest cycle of the reports that a holder has listed, that are overdue, and that have not arrived. Those
+    /// of a holder that has failed count until most holders, which have the other copies, have been read since.
     pub fn find_backlog_cycle(&self) -> Option<u64> {
-        self.holders.values().filter_map(|holder| holder.backlog_cycle).min()
+        let majority_s = self.find_majority_time();
+        let is_pending = |holder: &&Holder| holder.failure_s.is_none() || majority_s <= holder.failure_s;
+        self.holders.values().filter(is_pending).filter_map(|holder| holder.backlog_cycle).min()
+    }
+
+    /// Returns the latest Unix time for which [`Self::is_caught_up`], and from which most holders have not failed.
+    pub fn find_caught_up_time(&self) -> Option<f64> {
+        Some(self.find_checked_time()?.min(self.find_majority_time()?))
     }
 
     /// Returns the latest Unix time for which [`Self::is_caught_up`].
-    pub fn find_caught_up_time(&self) -> Option<f64> {
+    fn find_checked_time(&self) -> Option<f64> {
         self.holders.values().try_fold(None, |time_s: Option<f64>, holder| {
             Some(Some(time_s.unwrap_or(f64::MAX).min(holder.checked_s?)))
         })?
@@ -126,7 +153,7 @@ impl ReportFetch {
 
     /// Returns whether every holder has been read to its end, or has failed, in a request from `unix_s` on.
     pub fn is_caught_up(&self, unix_s: f64) -> bool {
-        self.find_caught_up_time() >= Some(unix_s)
+        self.find_checked_time() >= Some(unix_s)
     }
 
     /// Returns whether some holder is being read.
@@ -159,6 +186,7 @@ impl ReportFetch {
     /// Polls the next part of `holder`, which is not in `self.holders`, and adds the new ones to `reports`.
     fn advance_holder<E>(
         &mut self,
+        unix_s: f64,
         holder: &mut Holder,
         reports: &mut Vec<SignedReport>,
         is_stored: &mut impl FnMut(ReportId) -> bool,
@@ -167,7 +195,7 @@ impl ReportFetch {
         if matches!(holder.step, Step::ReadIndex) {
             let cycle = holder.get_cursor(holder.request_s.unwrap_or_default());
             let key = PartKey { cycle, region: Some(PartKey::REPORT_INDEX_REGION) };
-            decode_part(poll_part(key)?).into_iter().for_each(|page| holder.handle_index(page));
+            decode_part(poll_part(key)?).into_iter().for_each(|page| holder.handle_index(unix_s, page));
             if let Step::ReadReports { page, .. } = &holder.step {
                 for (_, id) in page {
                     if !self.known_ids.contains(id) && is_stored(*id) {
@@ -200,7 +228,7 @@ impl ReportFetch {
                 }
             }
             if !requested.drain(..).all(|(_, id)| self.known_ids.contains(&id)) {
-                holder.finish_page(true);
+                holder.abandon_page(unix_s);
                 return Ok(());
             }
         }
@@ -234,8 +262,9 @@ impl ReportFetch {
         let mut reports = Vec::new();
         for name in names {
             let Some((name, mut holder)) = self.holders.remove_entry(name) else { continue };
-            let result =
-                self.advance_holder(&mut holder, &mut reports, &mut is_stored, |key| poll_part(&name, key));
+            let result = self.advance_holder(unix_s, &mut holder, &mut reports, &mut is_stored, |key| {
+                poll_part(&name, key)
+            });
             self.holders.insert(name, holder);
             match result {
                 Err(error) if reports.is_empty() => return Err(error),

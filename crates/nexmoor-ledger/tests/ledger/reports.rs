@@ -117,8 +117,8 @@ fn a_shard_whose_planned_site_is_dead_sends_its_reports_with_their_own_signature
     assert!((sum_volumes(&file).delivered - total).abs() < 1e-9 && count_signed_bytes(&file) > 30 * 100);
 }
 
-#[test]
-fn an_export_is_incomplete_while_the_recorder_has_a_backlog() {
+/// Records the first cycle, and lets the fleet deliver in eight more until 740 s. Also returns the delivered volume.
+fn build_backlog() -> (Simulation, TemporaryLedger, f64) {
     let (mut simulation, file) =
         (Simulation::new(&build_fleet_scenario(20), 1).unwrap(), TemporaryLedger::new());
     record_interval(&mut simulation, &file, 0.0, 59.0);
@@ -128,6 +128,12 @@ fn an_export_is_incomplete_while_the_recorder_has_a_backlog() {
         total += deliver_fleet_water(&mut simulation);
     }
     simulation.run_until(740.0);
+    (simulation, file, total)
+}
+
+#[test]
+fn an_export_is_incomplete_while_the_recorder_has_a_backlog() {
+    let (mut simulation, file, total) = build_backlog();
     let (mut recorder, mut states) = (file.create_recorder(), Vec::new());
     for step in 1..=100 {
         record_until(&mut simulation, &mut recorder, 740.0 + f64::from(step));
@@ -138,6 +144,27 @@ fn an_export_is_incomplete_while_the_recorder_has_a_backlog() {
     }
     states.dedup();
     assert!(states.contains(&(true, false)) && states.ends_with(&[(false, true)]), "{states:?}");
+}
+
+#[test]
+fn a_backlog_stays_known_while_the_recorder_cannot_reach_the_replicas() {
+    let (mut simulation, file, total) = build_backlog();
+    let (mut recorder, mut time_s) = (file.create_recorder(), 740.0);
+    while find_missing_reports(&file).backlog_cycle.is_none() && time_s < 840.0 {
+        time_s += 1.0;
+        record_until(&mut simulation, &mut recorder, time_s);
+    }
+    simulation
+        .inject_fault(&Fault::new(FaultKind::Pause, 1..FLEET_SIZE as u32, time_s, time_s + 400.0))
+        .unwrap();
+    for end_s in [time_s + 190.0, time_s + 380.0] {
+        record_until(&mut simulation, &mut recorder, end_s);
+        assert!(sum_volumes(&file).delivered < total - 1.0);
+        assert!(find_missing_reports(&file).backlog_cycle.is_some(), "at {end_s} s");
+        recorder = file.create_recorder();
+    }
+    record_until(&mut simulation, &mut recorder, time_s + 700.0);
+    assert!(find_missing_reports(&file).is_empty() && sum_volumes(&file).delivered > total - 1e-9);
 }
 
 /// The returned valve delivers 1, 2 and 3 in the first cycles. Both replicas of its second report lose their disks.
