@@ -105,6 +105,8 @@ impl Receipt {
 pub(crate) struct Accounts {
     /// The cycle in which this disk was last in use, and the round from which it knows every grant.
     pub(super) open_mark: Option<(u64, Round)>,
+    /// The Unix time at which that cycle started under the schedule of its time. An earlier release has not stored it.
+    pub(super) open_start_ms: Option<u64>,
     pub(super) latest_claim: Option<StoredClaim>,
     /// Oldest first.
     receipts: Vec<Receipt>,

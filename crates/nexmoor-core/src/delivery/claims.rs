@@ -213,11 +213,12 @@ fn date_outage_water(
 ) -> Result<Duration, ReportError> {
     let find_cycle = |age| policy.locate_cycle(mesh_time.saturating_sub(age)).0;
     let current_cycle = find_cycle(Duration::ZERO);
-    match accounts.open_mark {
+    // The marked cycle's number may be one of a former schedule, if the device has missed a change of the period.
+    let open_start_ms =
+        accounts.open_start_ms.or(accounts.open_mark.map(|(cycle, _)| get_cycle_bounds_ms(policy, cycle)[0]));
+    match open_start_ms.map(Duration::from_millis) {
         // A clock that has restarted from 1970 would date the delivery before every ledger.
-        Some((cycle, _)) if cycle > current_cycle => {
-            Ok(Duration::from_millis(get_cycle_bounds_ms(policy, cycle)[0]))
-        }
+        Some(open_start) if policy.locate_cycle(open_start).0 > current_cycle => Ok(open_start),
         _ if find_cycle(age) < find_cycle(MAX_DELIVERY_AGE) => {
             Err(ReportError::ExpiredCycle { cycle: find_cycle(age), current_cycle })
         }
@@ -275,6 +276,7 @@ impl Claims {
                 }
                 if !knows_grants(accounts, cycle, confirmed_round) {
                     accounts.open_mark = Some((cycle, confirmed_round));
+                    accounts.open_start_ms = Some(view.bounds_ms[0]);
                 }
                 has_changed = true;
                 let is_exclusive =

@@ -254,6 +254,21 @@ fn a_restarted_device_has_each_delivery_of_35_days_in_a_bounded_history() {
 }
 
 #[test]
+fn outage_water_keeps_its_time_at_a_device_that_has_missed_a_change_to_a_longer_period() {
+    let (former, mut accounts) = (create_policy(), Accounts::default());
+    let mut policy = Policy { period: PERIOD * 4, ..create_policy() };
+    policy.continue_schedule(&former, 2, former.get_cycle_start(FIRST_CYCLE), false);
+    create_boot(0).observe_cycle(&mut accounts, &create_view(FIRST_CYCLE + 100, 1.0));
+    let mark_time = former.get_cycle_start(FIRST_CYCLE + 100);
+    // The second clock has restarted from 1970.
+    for (id, mesh_time) in [(1, mark_time + PERIOD), (2, PERIOD)] {
+        let (context, time) = ((2, &policy, mesh_time), DeliveryTime::Age(PERIOD));
+        let result = create_boot(1).report_delivery(&mut accounts, context, ([id; 8], 1.0), time);
+        assert_eq!(result.unwrap().0.cycle, policy.locate_cycle(mark_time).0, "mesh_time = {mesh_time:?}");
+    }
+}
+
+#[test]
 fn too_many_entries_without_a_second_copy_refuse_a_report_instead_of_dropping_one() {
     let mut accounts = Accounts::default();
     for index in 0..MAX_ENTRY_COUNT {
