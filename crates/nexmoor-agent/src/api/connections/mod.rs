@@ -129,7 +129,7 @@ async fn serve_connection(
     mut handle: AgentHandle,
 ) {
     let _ = socket.lock_stream().set_nodelay(true);
-    let (arrival, latest_arrival) = watch::channel(Arrival::new(None));
+    let (arrival, latest_arrival) = watch::channel(Arrival::new(None, None));
     let (stream, router) = (
         MonitoredStream { socket, stall_time: stall_time.clone(), arrival },
         TowerToHyperService::new(router),
