@@ -1,9 +1,11 @@
 //! A device that has run since a submission measures that input's age, so no step of the clocks changes its lifetime.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::{Role, Simulation};
 
@@ -61,6 +63,47 @@ fn a_backward_step_during_a_restart_of_the_root_extends_no_input_of_a_running_de
     assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
 }
 
+/// Returns a mesh of three shards whose clocks step forward by two hours at `step_time_s`, and its latest round before that.
+fn step_sharded_mesh(medium: Medium, period_s: u64, window_s: u64, step_time_s: f64) -> (Simulation, Round) {
+    let mut scenario = limit_input_age(create_ring(24));
+    scenario.deployment.radio.medium = medium;
+    let policy = &mut scenario.deployment.workflow.policy;
+    policy.shard_size = 8;
+    [policy.period, policy.input_window] = [period_s, window_s].map(Duration::from_secs);
+    for (index, device) in (0..).zip(&mut scenario.deployment.devices) {
+        device.group = format!("farm {}", index / 6);
+    }
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(step_time_s);
+    let (nodes, round) = (list_devices(&simulation), simulation.get_status(NodeId(0)).unwrap().round);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    (simulation, round)
+}
+
+/// Some devices have signed their records by the former mesh time, which a site cannot tell from records that have waited.
+#[test]
+#[should_panic(expected = "the binding round has dropped running devices")]
+fn known_issue_the_first_binding_round_after_a_forward_step_drops_some_running_devices() {
+    for step_time_s in [319.0, 320.0, 360.0, 420.0] {
+        let (mut simulation, round) = step_sharded_mesh(Medium::Ideal, 300, 20, step_time_s);
+        simulation.run_for(30.0);
+        let answer = &simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0];
+        assert!(answer.round > round);
+        assert_eq!(answer.dropped, [], "the binding round has dropped running devices");
+    }
+}
+
+/// No collecting site takes a record with an unchecked time, and only a new input makes a device check its time.
+#[test]
+#[should_panic(expected = "no round is decided within a period")]
+fn known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_inputs() {
+    for step_time_s in [36.0, 38.0, 41.0] {
+        let (mut simulation, round) = step_sharded_mesh(Medium::Hopping, 15, 2, step_time_s);
+        let has_round = |mesh: &Simulation| mesh.get_status(NodeId(0)).unwrap().round > round;
+        assert!(simulation.wait_until(15.0, has_round), "no round is decided within a period");
+    }
+}
+
 /// No device signs a record because of a step.
 #[test]
 #[should_panic(expected = "the inputs of running devices have expired")]
@@ -95,6 +138,17 @@ fn known_issue_a_backward_step_during_a_restart_of_the_root_extends_the_input_of
     let nodes = list_devices(&simulation);
     inject_fault(&mut simulation, FaultKind::Crash, &nodes[..5], 1.0);
     step_clocks(&mut simulation, &nodes, -40.0);
+    assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
+}
+
+/// The step is within the signers' tolerance, and every running device has measured it.
+#[test]
+#[should_panic(expected = "NodeId(6) at time_s")]
+fn known_issue_a_backward_step_within_the_tolerance_extends_the_input_of_an_absent_device() {
+    let (mut simulation, submitted_s) = start_with_input();
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(6)], PERMANENT_S);
+    let nodes = list_devices(&simulation);
+    step_clocks(&mut simulation, &nodes, -15.0);
     assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
 }
 

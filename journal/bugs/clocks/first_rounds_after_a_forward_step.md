@@ -1,0 +1,22 @@
+# The first rounds after a forward step drop devices, or stall
+
+**Found by** a model tester, on real agents with `max_input_age` and stepped clocks. Both bugs are **still open**.
+
+## The first binding round drops running devices
+
+`binding_round_after_step_drops_running_device.py`. All clocks step forward by two hours. The first binding round then lists 1 of 7, or up to 5 of 24, running devices in `dropped`, so they get no share in that cycle. The next one counts them. Before [dates were corrected](../../decisions/corrected-input-dates.md), it dropped all.
+
+**Probable cause**, not traced. A step starts a due cycle at once, and these devices sign before their mesh time has followed, or have signed already. A site cannot tell such a record from one that has waited for two hours.
+
+**Test.** `known_issue_the_first_binding_round_after_a_forward_step_drops_some_running_devices`.
+
+## A mesh with shards decides no round
+
+`forward_step_stops_rounds.py`. After the same step, 24 devices in three shards with a period of 15 s decided no round for over 170 s, until every device got a new input. Commit f040e541 stalls too.
+The planner warns of that period. With 30 s, without shards, or without `max_input_age`, a round followed within 16 s.
+
+**Cause.** A collecting site takes no record with an unchecked time, and only a new input makes a device check its time. Each poll of a shard therefore waits for its deadline, which by reading the code the next cycle's poll then renews.
+
+**Fix, not applied.** `experiments/check-time-for-every-record.patch` makes a device check its time for every record. The script then passed in both of two runs. It changes the timing of messages, and the simulation tests have not run with it.
+
+**Test.** `known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_inputs`. The simulator shows only a delay of over a period, and not the lasting stall.
