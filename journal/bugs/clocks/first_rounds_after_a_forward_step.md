@@ -1,6 +1,6 @@
 # The first rounds after a forward step drop devices, or stall
 
-**Found by** a model tester, on real agents with `max_input_age` and stepped clocks. Both bugs are **still open**.
+**Found by** a model tester, on real agents with `max_input_age` and stepped clocks. The first bug is **still open**.
 
 ## The first binding round drops running devices
 
@@ -15,8 +15,10 @@
 `forward_step_stops_rounds.py`. After the same step, 24 devices in three shards with a period of 15 s decided no round for over 170 s, until every device got a new input. Commit f040e541 stalls too.
 The planner warns of that period. With 30 s, without shards, or without `max_input_age`, a round followed within 16 s.
 
-**Cause.** A collecting site takes no record with an unchecked time, and only a new input makes a device check its time. Each poll of a shard therefore waits for its deadline, which by reading the code the next cycle's poll then renews.
+**Cause.** A collecting site takes no record with an unchecked time, and only a new input made a device check its time. Each poll of a shard therefore waited for its deadline, which by reading the code the next cycle's poll then renews.
 
-**Fix, not applied.** `experiments/check-time-for-every-record.patch` makes a device check its time for every record. The script then passed in both of two runs. It changes the timing of messages, and the simulation tests have not run with it.
+**Fix.** A device checks its time for every record that states a measured age. The script then passed in both of two runs.
 
-**Test.** `known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_inputs`. The simulator shows only a delay of over a period, and not the lasting stall.
+**Cost.** With `max_input_age`, one clock poll by each device after a step or a restart of its agent.
+
+**Test.** None fails without the fix, since the simulator did not show the lasting stall. The first round after the step can still be over a period late: `known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_inputs`.

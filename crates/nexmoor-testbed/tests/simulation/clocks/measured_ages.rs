@@ -93,7 +93,7 @@ fn known_issue_the_first_binding_round_after_a_forward_step_drops_some_running_d
     }
 }
 
-/// No collecting site takes a record with an unchecked time, and only a new input makes a device check its time.
+/// No collecting site takes a record with an unchecked time, and an idle device checks its time only once it is polled.
 #[test]
 #[should_panic(expected = "no round is decided within a period")]
 fn known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_inputs() {
