@@ -13,6 +13,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [abandoned_submission_overwrites](clients/abandoned_submission_overwrites.md): An abandoned submission replaced a later one
 - [abandoned_waits_fill_connections](clients/abandoned_waits_fill_connections.md): Abandoned waits kept their connections
 - [answer_wait_mixes_cycles](clients/answer_wait_mixes_cycles.md): `answer --wait` printed the stages of different rounds
+- [backward_step_discards_later_input](clients/backward_step_discards_later_input.md): A backward step of the clock discarded the later of two inputs
 - [client_reuses_closed_connection](clients/client_reuses_closed_connection.md): The Rust client's first call after a restart of the agent fails
 - [deployment_drops_standby_links](clients/deployment_drops_standby_links.md): `Deployment` turned a standby link into an ordinary one
 - [deployment_keeps_former_caps](clients/deployment_keeps_former_caps.md): `write_directory` left another deployment's caps in force
@@ -59,6 +60,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [date_check_omits_window_reading](clocks/date_check_omits_window_reading.md): A date check kept a reading out of the binding round
 - [epoch_planner_clock](clocks/epoch_planner_clock.md): An epoch used up the cycles until its planner's time
 - [false_backward_step](clocks/false_backward_step.md): The root endorsed backward steps of a false length
+- [first_rounds_after_a_forward_step](clocks/first_rounds_after_a_forward_step.md): The first rounds after a forward step drop devices, or stall (**open**)
 - [future_dated_input_never_expires](clocks/future_dated_input_never_expires.md): A restart kept an input's date in the future
 - [minority_clock_ahead_stops_rounds](clocks/minority_clock_ahead_stops_rounds.md): A few adjacent wrong clocks stopped the rounds
 - [minority_clock_behind_takes_binding](clocks/minority_clock_behind_takes_binding.md): A few clocks in 1970 took every binding round
@@ -118,6 +120,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [epoch_at_plain_device](fleet/epoch_at_plain_device.md): An epoch that was handed to a device in no committee never started
 - [epoch_ignores_moved_site](fleet/epoch_ignores_moved_site.md): An epoch lost an input that a moved site held
 - [epoch_loses_state](fleet/epoch_loses_state.md): Every epoch and every rotation of the operator key lost the state and the values (K1, K10)
+- [epoch_loses_unsaved_region](fleet/epoch_loses_unsaved_region.md): An epoch without a region's sites loses an unsaved state (`epoch_loses_unsaved_region`, open) (**open**)
 - [epoch_misses_replaced_site](fleet/epoch_misses_replaced_site.md): An epoch missed the table of a replaced site (K14)
 - [epoch_planner_panics](fleet/epoch_planner_panics.md): An epoch could not be planned if few devices remained
 - [epoch_second_agent_ignored](fleet/epoch_second_agent_ignored.md): An epoch that was handed to a second agent before its switch never started
@@ -200,6 +203,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [switch_outruns_manifest](fleet/switch_outruns_manifest.md): The mesh switched before a manifest had spread (**open**)
 - [switch_restarts_absence_timeout](fleet/switch_restarts_absence_timeout.md): A switch restarted the absence timeout
 - [switch_signs_under_second_boot](fleet/switch_signs_under_second_boot.md): A site leader was missing after a switch
+- [theft_refills_allotment](fleet/theft_refills_allotment.md): A plan after a theft refilled the allotments (`theft_refills_allotment`)
 - [unsubmitted_epoch_binds_twice](fleet/unsubmitted_epoch_binds_twice.md): An ordinary plan started the epoch of a plan that was never submitted
 - [unsubmitted_epoch_discards_checkpoint](fleet/unsubmitted_epoch_discards_checkpoint.md): An unsubmitted epoch turned the next one into a recovery (**open**)
 - [unsubmitted_plan_blocks_mesh](fleet/unsubmitted_plan_blocks_mesh.md): An unsubmitted plan without replicas made absent devices missing
@@ -227,9 +231,11 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [ledger_falls_behind_valves](ledger/ledger_falls_behind_valves.md): With 4,000 valves, the ledger fell behind and its reports expired
 - [ledger_foreign_key_blocks_correction](ledger/ledger_foreign_key_blocks_correction.md): A user's foreign key blocked the correction of a bill
 - [ledger_math_index_stops_recording](ledger/ledger_math_index_stops_recording.md): An index with `floor` stopped the recording
+- [longer_period_postdates_outage_water](ledger/longer_period_postdates_outage_water.md): A returning device dated outage water to a future cycle
 - [mqtt_zeroes_allocation_after_rotation](ledger/mqtt_zeroes_allocation_after_rotation.md): After a move of the ledger, MQTT replaced allocations with 0
 - [old_boots_evict_new_reports](ledger/old_boots_evict_new_reports.md): Reports of old boots made a replica evict new ones
 - [old_ledger_read_only](ledger/old_ledger_read_only.md): A ledger of 0.2.0 did not open on read-only storage
+- [outage_clears_known_backlog](ledger/outage_clears_known_backlog.md): An outage made an incomplete export exit with 0
 - [outage_water_billed_to_next_farm](ledger/outage_water_billed_to_next_farm.md): Water of a cycle without a round went to the device's later farm
 - [pending_needs_agent](ledger/pending_needs_agent.md): Pending cycles stayed out of the ledger while the mesh was off
 - [period_change_misdates_outage_water](ledger/period_change_misdates_outage_water.md): A cut-off device dated its water under a former period
@@ -477,6 +483,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [superseded_plan_drops_input](rounds/superseded_plan_drops_input.md): A plan under which no round was decided erased an acknowledged input
 - [suspension_blocks_council_repair](rounds/suspension_blocks_council_repair.md): A suspension kept dead council members from being replaced
 - [table_decoding_blocks_agent](rounds/table_decoding_blocks_agent.md): 22 bytes decoded to 58,000 entries at every relay
+- [two_races_after_a_failover](rounds/two_races_after_a_failover.md): Open: two races make a recovery miss the deadline (**open**)
 - [two_sites_lost](rounds/two_sites_lost.md): The loss of two sites of the only region stopped the mesh (**open**)
 - [unbounded_operands](rounds/unbounded_operands.md): Honest members passed on a corrupt member's oversized values
 - [undecided_tables_fill_state](rounds/undecided_tables_fill_state.md): The tables of an undecided round filled the stored state

@@ -10,4 +10,5 @@ Found when [longer entry tags](K38_short_entry_tag.md) moved the timing of `corr
 
 **Cost.** That honest case can take a round timeout longer.
 
-**Test.** `tolerates_huge_rounds` fails without the fix. Of its seeds 1 to 12, the seeds 1, 3, 4 and 7 exceeded the limit before, and only seed 3 does now. That one is not traced, and `known_issue_huge_rounds_exceed_the_traffic_limit_of_jacobi_in_some_runs` still fails too.
+**Test.** `tolerates_huge_rounds` fails without the fix. Of its seeds 1 to 12, the seeds 1, 3, 4 and 7 exceeded the limit before, and only seed 3 does now. That one is not traced.
+With the later limits on an iteration's phase results, all 16 runs under `jacobi` keep the limit too, so that known issue is now the test `huge_rounds_keep_the_traffic_limit_of_jacobi_in_every_run`.

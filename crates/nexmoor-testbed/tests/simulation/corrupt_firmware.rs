@@ -360,8 +360,7 @@ fn count_rounds(history: &[HistoryEvent], cycle: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "Some(Traffic(")]
-fn known_issue_huge_rounds_exceed_the_traffic_limit_of_jacobi_in_some_runs() {
+fn huge_rounds_keep_the_traffic_limit_of_jacobi_in_every_run() {
     let (scenario, _) = create_scenario_with("jacobi", &HugeRound, Placement::Central, 1);
     list_runs(&scenario, 1).for_each(|history| assert_outcome(&scenario, &history, 1));
 }
