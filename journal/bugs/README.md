@@ -516,6 +516,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [gradient_tracking_single_device](solvers/gradient_tracking_single_device.md): Gradient tracking never moved on a single device
 - [hung_root_disks_stop_jacobi](solvers/hung_root_disks_stop_jacobi.md): Three hung disks in a root kept `jacobi` partial in every cycle
 - [iterate_tag_returns_to_binding_round](solvers/iterate_tag_returns_to_binding_round.md): The tag of an iteration could return to an earlier round
+- [iteration_leaves_no_extra_round](solvers/iteration_leaves_no_extra_round.md): An iteration's last check used the airtime of the next extra round
 - [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
 - [iteration_stops_rounds](solvers/iteration_stops_rounds.md): An iteration delayed or stopped the next binding round
 - [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)

@@ -120,3 +120,15 @@ In the order in which to build it:
 7. **The late cycles without congestion** wait for notices and late regions. Final cutoffs gained under 3 points in an earlier experiment, and left the devices of a dead collecting leader absent, so they were not repeated.
 
 To measure, use seeds 11413, 11415 and 509 for the collapse, and at least 12 others for the shares. Meshes of 250 and 300 devices did not stay collapsed on any of about 30 seeds, although seed 7008 at 250 devices loses cycles during its faults. Not run: 4,000 devices, `field`, `dusk`, `storm`, `blackout`, `canal`, the search for metastable failures, and real processes.
+
+## The landed code against f040e541
+
+Commit 9ae869b7 has these limits, the airtime reserve, the longer entry tags and the batches of deliveries. Both builds ran the same five unused seeds on Wi-SUN, without a wrong answer.
+
+| case | f040e541 | 9ae869b7 |
+| --- | --- | --- |
+| `mixed`, 1,000 devices, on time | 85.9% (88.7, 77.9, 87.6, 73.9, 99.2) | 79.0% (81.8, 70.9, 74.6, 65.2, 100) |
+| `valley`, 4,000 devices, the worst cycle | 24.3, 27.3, 24.9, 30.5, 23.2 s | 27.8, 24.8, 29.9, 29.0, 24.3 s |
+
+None of those seeds collapses on f040e541, so they show only the costs: **four of five lose 7 to 13 points.** The loss is in cycles with faults, whose median device moved from 23 to 30 s to just over the deadline, and in two that became much later.
+Which change causes it is not measured. The tags cost about 0.7 s at this size, and the limits here make some repairs wait.

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Medium, Radio};
+use nexmoor_core::{NodeId, Reason};
 use nexmoor_plan::{Deployment, get_radio_profile, parse_workflow};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
-use super::{SHARE, create_scenario, generate_with, list_settled_answers};
+use super::{SHARE, create_scenario, generate_with, get_answer, list_settled_answers};
 use crate::schedules::SETTLE_S;
 use crate::support::MEAN_WORKFLOW;
 
@@ -106,4 +106,25 @@ fn the_cycle_after_minutes_of_heavy_loss_is_on_time() {
     let mut simulation = Simulation::with_options(&scenario, options).unwrap();
     simulation.run_until(600.0);
     assert_on_time(&list_allocation_times_s(&simulation, 4)[3..]);
+}
+
+/// The penalty keeps `admm` from converging, so it iterates until the budget stops it.
+#[test]
+fn an_iteration_that_the_budget_stops_leaves_airtime_for_an_extra_round() {
+    let stage = "[[stage]]\nname = 'model'\nprocessor = 'admm'\nfeatures = ['level', 1, 2]\ntarget = 'level'\n\
+        loss = 'huber'\nhuber_threshold = 0.1\nridge = 0.01\npenalty = 1e9\n";
+    let links = (0..8).flat_map(|node| [1, 2, 3].map(|step| (node, (node + step) % 8)));
+    let mut scenario = crate::support::create_scenario(8, links).add_readings(0, |node| vec![node.into()]);
+    let workflow = &mut scenario.deployment.workflow;
+    workflow.stages = parse_workflow(&format!("{MEAN_WORKFLOW}{stage}")).unwrap().stages;
+    workflow.policy.period = Duration::from_secs(3600);
+    scenario.deployment.radio = Radio { duty_cycle_ppm: Some(50_000), ..get_radio_profile("wisun").unwrap() };
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(10.0);
+    assert!(simulation.wait_until(600.0, |mesh| get_answer(mesh, 0, 1).reason == Some(Reason::NotConverged)));
+    (0..8).for_each(|node| simulation.submit_input(NodeId(node), &[8.0]).unwrap());
+    let start_s = simulation.get_time_s();
+    assert!(simulation.wait_until(900.0, |mesh| mesh.get_settled_value(NodeId(0), 0) == Some(&[8.0])));
+    let duration_s = simulation.get_time_s() - start_s;
+    assert!(duration_s <= SETTLE_S, "the extra round took {duration_s} s");
 }

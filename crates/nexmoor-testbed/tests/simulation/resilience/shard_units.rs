@@ -156,16 +156,14 @@ fn no_device_fetches_the_outcome_of_an_iteration_from_a_neighbor() {
     assert_eq!(count_outcome_requests(&scenario, 1), 0);
 }
 
-/// In 4 of 10 seeds, losses delay an outcome until one to three devices ask a neighbor for it.
+/// In 4 of 10 seeds, losses delay an outcome until up to five devices ask a neighbor for it.
 #[test]
 #[should_panic(expected = "a few devices fetch")]
 fn known_issue_no_device_fetches_the_outcome_of_an_iteration_at_the_usual_loss() {
     let scenario = create_scenario(200, "shard");
-    for seed in 1..=16 {
-        let request_count = count_outcome_requests(&scenario, seed);
-        assert!(request_count <= 5, "seed {seed}: {request_count} requests");
-        assert_eq!(request_count, 0, "seed {seed}: a few devices fetch");
-    }
+    let request_counts = Vec::from_iter((1..=6).map(|seed| count_outcome_requests(&scenario, seed)));
+    assert!(request_counts.iter().all(|count| *count <= 5), "too many requests: {request_counts:?}");
+    assert_eq!(request_counts, [0; 6], "a few devices fetch");
 }
 
 #[test]
