@@ -175,6 +175,7 @@ fn assert_recovery_before_window(crash_times_s: &[f64], seed: u64) {
         }));
         simulation.get_time_s() - crash_s
     }));
+    assert!(recovery_times_s.iter().all(|time_s| *time_s <= 35.0), "far too late: {recovery_times_s:.1?} s");
     assert!(
         recovery_times_s.iter().all(|time_s| *time_s <= 30.0),
         "the deadline is missed: {recovery_times_s:.1?} s"
