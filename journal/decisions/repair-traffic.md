@@ -132,3 +132,5 @@ Commit 9ae869b7 has these limits, the airtime reserve, the longer entry tags and
 
 None of those seeds collapses on f040e541, so they show only the costs: **four of five lose 7 to 13 points.** The loss is in cycles with faults, whose median device moved from 23 to 30 s to just over the deadline, and in two that became much later.
 Which change causes it is not measured. The tags cost about 0.7 s at this size, and the limits here make some repairs wait.
+
+The two collapsing seeds, with the landed code and the wider margin of an iteration: 11413 and 11415 each still lose one cycle during the faults. The first cycle after the faults is on time at 997 of 1,000 devices in 11413, and takes 276 s in 11415. The second is on time in both.

@@ -1,6 +1,7 @@
 # Open: two races make a recovery miss the deadline
 
-Two tests with one seed began to fail when the airtime reserve and the longer entry tags moved the timing. Other seeds show that each had been passing on the lucky side of a race. We did not run those seeds on an earlier release, so we do not know whether the odds have changed.
+Two tests with one seed began to fail when the airtime reserve and the longer entry tags moved the timing. Other seeds show that each had been passing on the lucky side of a race. Both races are in f040e541 too: on the same seeds, the first misses the deadline in 8 of 24 runs there, and the second in 1 of 8.
+Neither is fixed, and a second reader objected that neither former test was wrong.
 
 ## A takeover at the start of a cycle
 
