@@ -22,6 +22,8 @@ pub(super) struct Disk {
     /// Whether the archive's files cannot be written, although the state can.
     pub has_unwritable_archive: bool,
     pub write_count: u64,
+    /// The sum of the writes' latencies.
+    pub write_time: Microseconds,
     /// What each write takes beyond the usual latency.
     pub write_delay: Microseconds,
 }
@@ -36,6 +38,7 @@ impl Disk {
             archive: StoredArchive::default(),
             has_unwritable_archive: false,
             write_count: 0,
+            write_time: 0,
             write_delay: 0,
         }
     }
@@ -44,7 +47,9 @@ impl Disk {
     pub fn start_write(&mut self, state: Vec<u8>) -> Microseconds {
         self.unsynced_state = Some(state);
         self.write_count += 1;
-        self.generator.random_range(WRITE_LATENCY_US) + self.write_delay
+        let latency = self.generator.random_range(WRITE_LATENCY_US) + self.write_delay;
+        self.write_time += latency;
+        latency
     }
 
     pub fn complete_write(&mut self, is_durable: bool) {
