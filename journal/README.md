@@ -16,6 +16,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is the round laid out? | [round-layouts](decisions/round-layouts.md), [link-limits](decisions/link-limits.md), [late-cycles](decisions/late-cycles.md) |
 | How do the records reach a region's summary? | [shards](decisions/shards.md) |
 | How does a reading reach the root sooner? | [way-up](decisions/way-up.md) |
+| Where does a cycle's time go? | [time-table](decisions/time-table.md) |
 | Which cases still miss their targets? | [where-the-round-stands](decisions/where-the-round-stands.md) |
 | Why is the first cycle slow? | [first-cycle](decisions/first-cycle.md) |
 | Why is one region late in the first cycle? | [stragglers](decisions/stragglers.md) |

@@ -16,7 +16,7 @@ const SAMPLE_COUNT: usize = 600;
 /// The phases before the proposal: the kind of item that ends each, and the unit that sends it.
 const UPWARD_PHASES: [(&str, &str); 4] = [
     ("Record", "record at its collecting site (devices)"),
-    ("ShardBatch", "shard batch at its storing site (shards)"),
+    ("ShardBatch", "shard batch at its storing site (senders)"),
     ("Batch", "batch at its computing site (regions)"),
     ("Summary", "summary at the root (regions)"),
 ];

@@ -1,0 +1,48 @@
+# Where the time of a cycle goes
+
+`cargo run --release -p nexmoor-testbed --example time_table SCENARIO SEED` prints the tables of simulated devices. Times are seconds from the end of the input window.
+The long tail is the time from the 90% to the last. The shares are measured from the previous row's 90% to this row's, in samples of 0.1 s:
+**computing / sending / on disk / holding bytes that a neighbor has not yet acknowledged**. The last contains the second, and the rest of it is waiting for the channel, for a retry or for that acknowledgment. In all other time, a device has nothing to send, and waits for another's message.
+
+## 4,000 devices on Wi-SUN, commit cc3574b1
+
+`valley`, seed 61003, simulated with `cortex_a`, 20% loss, stalls and 2% corrupt firmware. The table is the second cycle. Of the four seeds that were run, this one is the fastest: the others' warm cycles took 21 to 29 s.
+
+| phase | units | half | 90% | last | long tail | all devices, % | the 1% that send most, % | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| record at its collecting site | 3,866 devices | -8.9 | -1.1 | 2.3 | 3.4 | | | The readings' own times, and lost frames: one took 1.5 s for 2 hops. |
+| shard batch at its storing site | 65 shards | 2.1 | 3.5 | 5.0 | 1.5 | 0.2 / 0.6 / 0.0 / 4.2 | 6.7 / 12 / 0.0 / 53 | Waiting for its last record, and then 16 hops in 3.1 s, since all shards send at once. |
+| batch at its computing site | 8 regions | 4.6 | 6.8 | 6.8 | 0 | 0.1 / 0.2 / 0.0 / 0.7 | 3.7 / 6.6 / 0.1 / 27 | Waiting for that shard, and then 16 hops. |
+| summary at the root | 8 regions | 6.2 | 8.4 | 8.4 | 0 | 0.0 / 0.1 / 0.0 / 0.2 | 2.2 / 3.8 / 0.0 / 17 | The same region. |
+| proposal | 1 | | | 8.6 | | 0.0 / 0.0 / 0.0 / 0.3 | 4.7 / 3.5 / 0.0 / 7.5 | |
+| the first device has settled | 1 | | | 13.7 | | 0.1 / 0.8 / 0.0 / 2.9 | 1.6 / 14 / 0.0 / 39 | Waiting for others: an endorsement and two ballots take 3.2 s. |
+| all stages settled | 3,637 devices | **17.0** | **18.0** | **19.5** | **1.6** | 1.8 / 3.0 / 0.1 / 12 | 2.3 / 18 / 0.1 / 56 | More hops: 19 to its storing site, and 25 from there, with a part of 740 B. |
+| **the window's end to the 90%** | | | 18.0 | | | 0.5 / 1.1 / 0.0 / 4.6 | 2.3 / 8.2 / 0.0 / 31 | |
+| **the limit** | | | | **5.1** | | | | |
+
+Its first cycle took 19.6, 21.4 and 24.7 s, with the proposal at 10.5 s. The first cycles of the three other seeds took 34 to 36 s.
+
+**The limit.** Every answer depends on every input, so at least one frame has to cross the mesh. The simulator floods one small frame over the same links, with their loss and stalls, and without other traffic: 5.1 s in this cycle, and 5.8 s in the first.
+A result that is certified in one location needs a way in and a way out, which is two half floods only if every step lies on a shortest path. The round takes **3.8 times the limit**, and a first cycle 4.3 to 6 times.
+Neither the processors nor the radios' bit rate is the limit: the busiest 1% compute for 0.4 s and send for 1.5 s of those 18 s.
+
+**What they wait for.** The average device has nothing to send for 95% of the time, and even the busiest for 69%. So the coordination decides. The slowest device's path has 89 hops in 15 steps, at 0.2 s for each hop, where a flood needs 0.07 s.
+A busy device holds unacknowledged bytes nearly four times as long as it sends, so most of a hop is waiting after collisions.
+
+## With faults
+
+`mixed`, 1,000 devices, seed 61010, the same commit: dead devices, links that fail for minutes, and a band of rain.
+
+| cycle | last shard batch | proposal | half of the devices | 90% | busiest 1%, up to the 90% |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 8.3 | 11.2 | 20.4 | 22.3 | 2.5 / 12 / 0.0 / 64 |
+| 1 | 5.9 | 9.1 | 18.3 | 20.3 | 2.6 / 12 / 0.0 / 44 |
+| 2 | 20.3 | 21.8 | 32.1 | 42.8 | 1.5 / 25 / 0.0 / 87 |
+
+In cycle 2, half of the shards had arrived at 2.7 s. The whole mesh then waited 17 s for the last ones, so a local fault made every device late. The busiest relays were saturated throughout, and still sent for only a quarter of the time.
+
+## What follows
+
+1. Most devices wait, so the coordination has to change: fewer serial steps, and no level that waits for a straggler.
+2. The tail of a healthy round is short. Spreading work gains little.
+3. At the few busy relays, the number of frames decides, and not their bytes.
