@@ -35,6 +35,8 @@ pub enum Timer {
     // A device's records and disk.
     /// A record with an unchecked time is signed again.
     RecordAgeRefresh,
+    /// A device stops waiting for the reading that its window has not brought.
+    ReadingTimeout,
     /// A changed record may be sent.
     RecordRateLimit,
     /// The last copy of a further reading is sent before the input window ends.

@@ -1,9 +1,36 @@
 //! The client of one simulated device. Every submission becomes exactly one history event.
 
+use std::ops::Range;
+
 use nexmoor_core::agent::{Receipt, Ticket};
+use rand::Rng;
 
 use crate::history::{HistoryEvent, InputEvent};
+use crate::random::Generator;
+use crate::time::Microseconds;
 use crate::workload::InputSubmission;
+
+/// The time from a client's request until its agent handles it, as measured on 4,000 real agents.
+const SUBMISSION_DELAY_US: Range<Microseconds> = 20_000..100_000;
+
+/// The delays of one client's scheduled submissions.
+pub(super) struct SubmissionDelays {
+    generator: Generator,
+    latest_arrival_time: Microseconds,
+}
+
+impl SubmissionDelays {
+    pub fn new(generator: Generator) -> Self {
+        Self { generator, latest_arrival_time: Microseconds::MIN }
+    }
+
+    /// Returns when a request that is sent at `send_time` reaches the agent. Requests keep their order.
+    pub fn draw_arrival_time(&mut self, send_time: Microseconds) -> Microseconds {
+        let arrival_time = send_time + self.generator.random_range(SUBMISSION_DELAY_US);
+        self.latest_arrival_time = self.latest_arrival_time.max(arrival_time);
+        self.latest_arrival_time
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Client {

@@ -17,7 +17,10 @@ pub(super) enum Action {
     ReleaseFrames,
     /// The disk completes the write of the agent with this boot number.
     CompleteWrite(u32),
+    /// The client sends a scheduled input.
     SubmitInput(InputSubmission),
+    /// That input reaches the agent.
+    ReceiveInput(InputSubmission),
     SubmitCommand(Box<ScheduledCommand>),
     /// The operator signs the values that the manifest with this version has made unknown.
     KeepValues(u32, Vec<Assignment>),

@@ -19,6 +19,8 @@ use crate::{Instant, NodeId, Round};
 
 /// Records that follow each other closely, before they are limited to one in a timeout.
 const RECORD_BURST_COUNT: u32 = 3;
+/// How long after the window's end a reading from its last moment may still be on its way from the client to the agent.
+const SUBMISSION_MARGIN: Duration = Duration::from_millis(200);
 
 /// Why the table needs a record of this device, the least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +97,20 @@ impl Context<'_> {
     /// Returns whether a collecting site takes this device's records, and any of them answers its poll.
     fn is_in_shard(&self) -> bool {
         self.has_replicas && !self.collectors.shard.is_empty()
+    }
+
+    /// Returns when the window of this cycle ends, or has ended.
+    fn get_window_end(&self) -> Instant {
+        let end = self.now + self.position.window;
+        Instant(end.0.saturating_sub(self.position.elapsed.as_micros() as u64))
+    }
+
+    /// Returns until when this device waits for the reading that it expects in this window, unless that time has passed. A record
+    /// without that reading could close its shard's batch, and the reading would then need a further round.
+    fn find_reading_deadline(&self) -> Option<Instant> {
+        let margin = SUBMISSION_MARGIN.min(self.position.period.saturating_sub(self.position.window) / 8);
+        let is_expected = self.has_replicas && self.draft.follows_windows && !self.draft.has_reading;
+        Some(self.get_window_end() + margin).filter(|time| is_expected && self.now < *time)
     }
 }
 
@@ -189,6 +205,8 @@ struct FinalRecords {
 struct LatestRecord {
     flags: RecordFlags,
     input_id: Option<RecordVersion>,
+    /// [`Draft::has_reading`] when it was signed.
+    has_reading: bool,
     time: Instant,
     cycle: u64,
     /// Whether no full poll is about to collect it.
@@ -339,8 +357,9 @@ impl Submitter {
             None => (false, false),
         };
         let expects_input = was_provisional || is_burst || polled.is_some() || self.expects_reading(context);
+        let is_input_near = draft.is_writing || context.find_reading_deadline().is_some();
         RecordFlags {
-            is_provisional: (position.is_in_window && expects_input) || (draft.is_writing && was_provisional),
+            is_provisional: (position.is_in_window && expects_input) || (is_input_near && was_provisional),
             polled,
         }
     }
@@ -377,7 +396,10 @@ impl Submitter {
         let Context { position, draft, .. } = context;
         let awaits_reading = match position.is_in_window {
             true => context.is_scheduled_round_next && self.expects_reading(context),
-            false => draft.is_writing && position.elapsed < position.window + context.timeout,
+            false => {
+                context.find_reading_deadline().is_some()
+                    || (draft.is_writing && position.elapsed < position.window + context.timeout)
+            }
         };
         poll.status == PollStatus::Due && !(self.is_reminded(context) && awaits_reading)
     }
@@ -394,15 +416,16 @@ impl Submitter {
 
     /// Returns when a reading from after the window may be signed. With replicas, it waits for the outcome of the scheduled round,
     /// which needs the airtime. The readings then leave in the order of their submissions, and not in one burst. That of a
-    /// restarted device leaves at once, since the round that confirms its boot would otherwise need a successor.
+    /// restarted device leaves at once, since the round that confirms its boot would otherwise need a successor. So does one that
+    /// its leader's batch can still take: the cycle's first within a timeout, and any other within [`SUBMISSION_MARGIN`].
     fn find_release_time(&mut self, context: &Context<'_>) -> Option<Instant> {
         let Context { now, position, draft, .. } = *context;
-        let since_window = position.elapsed.saturating_sub(position.window);
-        let window_end = Instant(now.0.saturating_sub(since_window.as_micros() as u64));
+        let window_end = context.get_window_end();
         let is_superseded = |latest: &LatestRecord| {
             latest.cycle == position.cycle
                 && !latest.flags.is_provisional
                 && latest.input_id != draft.input_id
+                && now > window_end + if latest.has_reading { SUBMISSION_MARGIN } else { context.timeout }
         };
         let outcome_time =
             self.bound_cycle.filter(|(cycle, _)| *cycle == position.cycle).map(|(_, time)| time);
@@ -427,6 +450,7 @@ impl Submitter {
         let mut latest = LatestRecord {
             flags,
             input_id: draft.input_id,
+            has_reading: draft.has_reading,
             time: now,
             cycle: position.cycle,
             needs_reply: draft.is_history_full
@@ -599,6 +623,7 @@ impl Submitter {
         } else if is_outdated {
             actions.push(Action::Arm(Timer::RecordRateLimit, budget_time));
         }
+        actions.extend(context.find_reading_deadline().map(|time| Action::Arm(Timer::ReadingTimeout, time)));
         let next_turn_time = self.stall.update_wait(
             context,
             if self.latest.is_some() { need } else { Need::None },

@@ -158,7 +158,23 @@ fn a_poll_before_the_scheduled_round_is_answered_with_the_reading_or_at_the_wind
     assert_eq!([&mut late, &mut idle].map(|device| device.receive_poll(15.0, LEADER)), [[], []]);
     assert_eq!(late.store_input(18.0), [FINAL, send_once(LEADER)]);
     assert_eq!(late.run_pass(20.0, None), []);
-    assert_eq!(idle.run_pass(20.0, None), [FINAL, send_once(LEADER)]);
+    assert_eq!(
+        [20.0, 20.2].map(|time_s| idle.run_pass(time_s, None)),
+        [vec![], vec![FINAL, send_once(LEADER)]]
+    );
+}
+
+#[test]
+fn a_reading_just_after_the_window_is_not_held() {
+    for (time_s, expected) in
+        [(20.1, vec![FINAL, send_once(LEADER)]), (20.9, vec![FINAL, publish_to_all()]), (21.1, vec![])]
+    {
+        let mut device = Device::new();
+        device.receive_poll(15.0, LEADER);
+        device.run_pass(time_s - 0.1, None);
+        device.draft.is_after_window = true;
+        assert_eq!(device.store_input(time_s), expected, "time_s: {time_s}");
+    }
 }
 
 #[test]
@@ -177,7 +193,8 @@ fn any_other_poll_in_the_window_is_answered_at_once_and_again_at_its_end() {
     for (time_s, leader) in [(2.0, LEADER), (15.0, REGION[0])] {
         let mut device = Device::new();
         assert_eq!(device.receive_poll(time_s, leader), [PROVISIONAL, send_once(leader)]);
-        assert_eq!(device.run_pass(20.0, None), [FINAL, send_once(leader)]);
+        assert_eq!(device.run_pass(20.0, None), []);
+        assert_eq!(device.run_pass(20.2, None), [FINAL, send_once(leader)]);
     }
 }
 

@@ -4,6 +4,7 @@ mod binding_answers;
 mod disk_faults;
 mod failover;
 mod full_polls;
+mod late_readings;
 mod limits;
 mod lost_sites;
 mod lost_triggers;
