@@ -120,6 +120,16 @@ impl Driver {
         self.agent.get_node()
     }
 
+    /// Fixes the origin of the monotonic clock, before the event loop starts.
+    pub fn start_clock(&mut self) {
+        if let Some(start_time) = self.hooks.get_loop_start_time() {
+            self.origin = read_boot_time().saturating_sub(start_time - Instant(0));
+        }
+        if let Some(uptime) = crate::uptime::read_uptime() {
+            self.agent.set_uptime(self.get_now(), uptime);
+        }
+    }
+
     pub fn get_now(&self) -> Instant {
         Instant(0) + read_boot_time().saturating_sub(self.origin)
     }

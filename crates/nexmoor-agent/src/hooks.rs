@@ -32,6 +32,12 @@ pub trait Hooks {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
+    /// Returns the monotonic time at which the event loop starts, if [`Self::get_unix_time`] has not followed the real time
+    /// since the agent was built. The agent would otherwise see a step of its wall clock.
+    fn get_loop_start_time(&mut self) -> Option<Instant> {
+        None
+    }
+
     /// Returns the UDP address of `node`, as `host:port`.
     fn get_address(&self, mesh: &Mesh, node: NodeId) -> Option<String> {
         mesh.get_manifest().devices[node.to_index()].address.as_deref().map(String::from)

@@ -171,9 +171,6 @@ impl AgentServer {
         let archive_writer = ArchiveWriter::spawn(options.data_directory, fleet.get_recovery_key())?;
         let mut driver =
             Driver::new(agent, fleet, links, (writer, archive_writer, releases), Box::new(hooks));
-        if let Some(uptime) = crate::uptime::read_uptime() {
-            driver.agent.set_uptime(driver.get_now(), uptime);
-        }
         driver.start_write(initial_state);
         if let Some(damage) = recovery.damage.or(manifest_damage) {
             driver.report_damage(damage);
@@ -189,6 +186,7 @@ impl AgentServer {
         shutdown: impl Future<Output = ()> + Send,
     ) -> Result<Option<PathBuf>, ServerError> {
         let Self { mut driver, listener, access_policy, api_routes, hook_routes, report } = self;
+        driver.start_clock();
         info!(device = report.device.0, api = %report.api_address, udp = %report.udp_address, "agent started");
         let (commands, command_receiver) = mpsc::channel(api::MAX_CONNECTION_COUNT);
         let (stop_sender, is_stopping) = watch::channel(false);

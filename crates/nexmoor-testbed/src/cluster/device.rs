@@ -277,6 +277,13 @@ impl Hooks for DeviceHooks {
         Duration::try_from_secs_f64(unix_time_s + self.condition.clock_offset_s).unwrap_or_default()
     }
 
+    fn get_loop_start_time(&mut self) -> Option<Instant> {
+        // A shifted wall clock has shown `boot_time_s` until the first control message.
+        self.setup.schedule_epoch_s?;
+        self.update_condition();
+        Some(Instant(0) + Duration::try_from_secs_f64(self.time_s - self.setup.boot_time_s).ok()?)
+    }
+
     fn get_address(&self, mesh: &Mesh, node: NodeId) -> Option<String> {
         let address = mesh.get_manifest().devices[node.to_index()].address.as_deref()?.to_owned();
         // A later manifest may hold the addresses of real devices, which a local cluster must not contact.

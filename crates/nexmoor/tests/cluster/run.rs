@@ -26,6 +26,34 @@ fn assert_safety(scenario: &Scenario, events: &[HistoryEvent]) {
     assert!(report.is_passed(), "{report}");
 }
 
+/// The agents that are ready wait for the last one, and their shifted wall clocks stand still meanwhile.
+#[test]
+fn the_monotonic_clock_of_an_agent_follows_its_wall_clock_through_a_slow_launch() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let (executable, lock) = (directory.path().join("slow_agent"), directory.path().join("lock"));
+    let script = format!(
+        "#!/bin/sh\nmkdir {lock:?} 2>/dev/null && sleep 5\nexec {:?} \"$@\"\n",
+        crate::harness::BINARY
+    );
+    fs::write(&executable, script).unwrap();
+    fs::set_permissions(&executable, fs::Permissions::from_mode(0o755)).unwrap();
+    let options = ClusterOptions { executable, ..build_options() };
+    let warm_up_s = options.warm_up_s;
+    let cluster = Cluster::start(&build_scenario(4.0), options).unwrap();
+    for device in cluster.list_devices() {
+        let earliest_s = cluster.get_time_s() + warm_up_s;
+        let uptime_s =
+            cluster.block_on(cluster.get_client(device.node).unwrap().get_status()).unwrap().uptime_s;
+        let latest_s = cluster.get_time_s() + warm_up_s;
+        assert!(
+            (earliest_s - 1.0..latest_s + 1.0).contains(&uptime_s),
+            "uptime_s {uptime_s}, wall clock {latest_s}"
+        );
+    }
+}
+
 #[test]
 fn scheduled_faults_act_on_real_processes_and_disks() {
     let scenario = build_scenario(4.0)
