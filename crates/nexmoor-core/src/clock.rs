@@ -4,9 +4,13 @@
 //! device that finds a disagreement polls a reference: a committee member polls a fixed sample of the mesh, and any other
 //! device its collecting site. A corrected device disagrees with its other neighbors, so the correction spreads.
 
+mod time_proof;
+
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+pub(crate) use self::time_proof::handle_time_proof;
+use self::time_proof::{TimeBound, TimeProver};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::manifest::Committee;
@@ -15,7 +19,7 @@ use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::transport::Audience;
-use crate::wire::{Proposal, RequestBody};
+use crate::wire::{PassedTime, Proposal, RequestBody};
 use crate::{Instant, Mesh, NodeId, ZoneId};
 
 /// A smaller difference between two clocks is within the error of measuring it.
@@ -85,6 +89,8 @@ pub(crate) struct ClockChecks {
     polled_offset_us: Option<i64>,
     /// Whether the date of an input needs another poll.
     is_check_requested: bool,
+    /// What the proposer has proven since the latest jump.
+    bound: Option<TimeBound>,
 }
 
 /// Returns whether the latest poll of this boot has confirmed the current mesh time.
@@ -121,13 +127,25 @@ fn find_latest_binding_cycle(runtime: &Runtime) -> Option<u64> {
     runtime.get_latest_proposal().get_header()?.get_latest_binding_cycle()
 }
 
+/// Returns whether the log has skipped cycles before `cycle`, and nothing has confirmed the mesh time in this boot.
+fn has_unconfirmed_gap(runtime: &Runtime, cycle: u64) -> bool {
+    let ClockChecks { has_polled, has_matched_log, .. } = runtime.clock_checks;
+    !has_polled
+        && !has_matched_log
+        && find_latest_binding_cycle(runtime).is_some_and(|latest| cycle > latest.saturating_add(1))
+}
+
+fn is_cycle_proven(runtime: &Runtime, cycle: u64) -> bool {
+    runtime.clock_checks.bound.is_some_and(|bound| bound.has_reached_cycle(&runtime.environment, cycle))
+}
+
 /// Returns whether a vote for `proposal` waits for a poll, since it binds a cycle after a jump of the clocks or after a
-/// gap. Most of the council may lie so deep in an area of wrong clocks that no neighbor has disagreed yet.
+/// gap, and no [proof](time_proof) shows that cycle to have started. Most of the council may lie so deep in an area of wrong
+/// clocks that no neighbor has disagreed yet.
 pub(crate) fn poll_cycle_check(runtime: &mut Runtime, proposal: &Proposal) -> bool {
-    let ClockChecks { has_polled, has_jumped, has_matched_log, .. } = runtime.clock_checks;
-    let (latest, is_confirmed) = (find_latest_binding_cycle(runtime), has_polled || has_matched_log);
     let is_doubtful = proposal.get_binding_cycle().is_some_and(|cycle| {
-        has_jumped || (!is_confirmed && latest.is_some_and(|latest| cycle > latest.saturating_add(1)))
+        (runtime.clock_checks.has_jumped || has_unconfirmed_gap(runtime, cycle))
+            && !is_cycle_proven(runtime, cycle)
     });
     let needs_poll = is_doubtful && runtime.environment.mesh.get_node_count() > SAMPLE_SIZE;
     if needs_poll {
@@ -184,6 +202,7 @@ pub(crate) struct Clock {
     disagreement_start: Option<Instant>,
     /// The earliest start of the next poll, and the number of polls since one has corrected the mesh time.
     backoff: (Instant, u32),
+    prover: TimeProver,
 }
 
 impl Clock {
@@ -204,7 +223,9 @@ impl Clock {
         let offset_us = transport.forwarder.detector.neighbors.compute_median_offset_us(environment);
         let previous_us = core::mem::replace(&mut self.local_offset_us, offset_us);
         let has_jumped = previous_us != 0 && previous_us.abs_diff(offset_us) > 3 * CLOCK_TOLERANCE_US;
-        clock_checks.has_jumped |= has_jumped;
+        if has_jumped {
+            (clock_checks.has_jumped, clock_checks.bound, self.prover) = (true, None, TimeProver::default());
+        }
         // Too few neighbors answer to outvote a step of this device's own clock. While they confirm the former mesh time,
         // that holds until a poll has replaced it.
         let neighbors = &transport.forwarder.detector.neighbors;
@@ -232,6 +253,21 @@ impl Clock {
         (offset_us.abs_diff(self.local_offset_us) > CLOCK_TOLERANCE_US).then_some(offset_us)
     }
 
+    /// Returns the median of the neighborhood's wall clocks.
+    fn get_local_time(&self, environment: &Environment) -> Duration {
+        Duration::from_micros(environment.now.0.saturating_add_signed(self.local_offset_us))
+    }
+
+    /// Answers the proposer's request to certify `statement`.
+    pub fn handle_sign_request(&self, runtime: &mut Runtime, header: &RequestHeader, statement: &PassedTime) {
+        time_proof::handle_sign_request(
+            runtime,
+            header,
+            statement,
+            self.get_local_time(&runtime.environment),
+        );
+    }
+
     /// Answers a poll. A site member may share the error of the device that asks, so it first polls the sample, unless
     /// it has done so within its backoff.
     pub fn handle_poll(&self, runtime: &mut Runtime, header: &RequestHeader, is_for_site: bool) -> Verdict {
@@ -244,7 +280,7 @@ impl Clock {
         let time = match () {
             _ if is_for_site => environment.get_mesh_time(),
             _ if environment.mesh.get_node_count() <= SAMPLE_SIZE => environment.get_wall_clock(),
-            _ => Duration::from_micros(environment.now.0.saturating_add_signed(self.local_offset_us)),
+            _ => self.get_local_time(environment),
         };
         send_reading(runtime, header, time);
         Verdict::Done
@@ -325,6 +361,7 @@ impl Clock {
 
     /// Starts, continues and ends the poll.
     pub fn advance_poll(&mut self, runtime: &mut Runtime) {
+        self.prover.advance_proof(runtime);
         let has_doubt = self.poll_doubt(runtime);
         if (has_doubt || runtime.clock_checks.is_check_requested)
             && self.poll.is_none()

@@ -215,6 +215,8 @@ struct Exchange {
     forecasts: BTreeMap<ZoneId, (InputForecast, usize)>,
     /// By region: the number of forecasts that this device has sent.
     sent_counts: BTreeMap<ZoneId, usize>,
+    /// The proposer that has last asked this device for a full poll.
+    requester: Option<NodeId>,
     /// The latest guess that this device has sent, and the least number of a region's forecasts at that time.
     sent_guess: Option<(Guess, usize)>,
 }
@@ -232,6 +234,13 @@ impl Forecaster {
             self.exchange = Exchange { cycle, ..Exchange::default() };
         }
         Some(&mut self.exchange)
+    }
+
+    /// Notes that `author` has asked for a full poll. It knows before this device that it has taken the lead.
+    pub fn note_full_poll(&mut self, runtime: &Runtime, author: NodeId) -> Option<()> {
+        runtime.get_configuration().list_proposers().contains(&author).then_some(())?;
+        self.find_exchange(runtime)?.requester = Some(author);
+        Some(())
     }
 
     /// Keeps the forecast of `zone`, if `author` leads that region.
@@ -319,7 +328,8 @@ impl Forecaster {
                 let body = RequestBody::Forecast { zone: *region, cycle: self.exchange.cycle, forecast };
                 let request = runtime.sign_request(Digest::default(), body);
                 // The way on which the root's request has arrived is known to work.
-                let proposer = runtime.select_leader(&configuration.list_proposers());
+                let proposers = self.exchange.requester.into_iter().chain(configuration.list_proposers());
+                let proposer = runtime.select_leader(&Vec::from_iter(proposers));
                 runtime.send_item(Audience::Each, proposer.as_slice(), &request);
             }
         }

@@ -32,6 +32,8 @@ pub(crate) enum ProbeTarget {
 pub(crate) enum Topic {
     Record,
     Clock,
+    SignTime,
+    TimeProof,
     ReadDisk(NodeId),
     FetchOutcome,
     /// By the hash of what is fetched.

@@ -115,6 +115,11 @@ impl OutcomeSync {
         matches!(self.state, State::Fetching(_))
     }
 
+    /// Returns whether a neighbor has told of any outcome.
+    pub fn has_announcement(&self) -> bool {
+        !self.announcements.is_empty()
+    }
+
     pub fn get_announced(&self) -> Option<Progress> {
         self.announced
     }

@@ -1,7 +1,8 @@
 //! The operator's `nexmoor start`, by the product's rules.
 //!
 //! By default the operator reads the council's disks and hands the start to the devices without the radio, so a run
-//! begins at the moment of its start. [`Simulation::start_mesh`] goes through one agent, as the command does.
+//! begins at the moment of its start. [`Simulation::start_mesh`] and [`starts_over_radio`](super::SimulationOptions::starts_over_radio)
+//! go through one agent, as the command does.
 
 use std::sync::Arc;
 
@@ -21,6 +22,8 @@ pub(super) struct StartState {
     recorded: Option<RecordedStart>,
     /// The manifest that may still need a start, and the time of the next attempt.
     pending: Option<(Arc<Fleet>, Microseconds)>,
+    /// The device whose agent polls the council's disks for the first start.
+    polling_device: Option<NodeId>,
 }
 
 impl StartState {
@@ -63,8 +66,45 @@ impl Simulation {
         agent.filter(|agent| agent.get_mesh().get_digest() == fleet.plan.mesh.get_digest())
     }
 
+    /// Takes the next step of the launcher's `nexmoor start`, which prefers the agent of a council member. Returns whether the
+    /// command has ended, as it does once a quorum of the council can vote.
+    fn advance_start_command(&mut self, fleet: &Fleet) -> bool {
+        let (mesh, polling_device) = (&fleet.plan.mesh, self.start.polling_device.take());
+        let council = &mesh.get_first_configuration().council;
+        let reply = polling_device.and_then(|device| {
+            Some((device, self.update_agent(device, |agent, now| agent.get_council_disks(now))?))
+        });
+        match reply {
+            Some((device, (_, false))) => {
+                self.start.polling_device = Some(device);
+                return false;
+            }
+            Some((_, (disks, true))) if disks.has_voting_quorum(council) => return true,
+            Some((device, (disks, true))) if self.start.recorded.is_none() => {
+                if let Ok((_, Some(start))) = self.start.sign_start(fleet, &disks) {
+                    self.update_agent(device, |agent, now| agent.submit_start(now, &start));
+                }
+            }
+            _ => {}
+        }
+        let running = mesh.get_nodes().filter(|node| self.find_running_agent(fleet, *node).is_some());
+        self.start.polling_device = running.min_by_key(|node| !council.contains(*node));
+        if let Some(device) = self.start.polling_device {
+            self.update_agent(device, Agent::start_disk_poll);
+        }
+        false
+    }
+
     pub(super) fn advance_start(&mut self) {
         let Some((fleet, _)) = self.start.pending.take_if(|(_, time)| *time <= self.now) else { return };
+        if self.environment.options.starts_over_radio
+            && Arc::ptr_eq(&fleet, &self.environment.fleets.get_first())
+        {
+            if !self.advance_start_command(&fleet) {
+                self.start.pending = Some((fleet, self.now + RETRY_INTERVAL_US));
+            }
+            return;
+        }
         let mesh = &fleet.plan.mesh;
         let describe_disk = |node| Some((node, self.find_running_agent(&fleet, node)?.describe_disk()));
         let council = &mesh.get_first_configuration().council;

@@ -278,11 +278,12 @@ impl ShardCollector {
             .passed
             .get_mut(&record.node)
             .filter(|passed| passed.signed.content.record_version.boot == version.boot);
-        // An unconfirmed boot waits for a round or for a hint.
+        // An unconfirmed boot waits for a round or for a hint, unless it is left to the scheduled round and so needs no reply.
         let boot_count = record.ancestry.boots.len();
         let is_urgent = record.trigger == RoundTrigger::FullPoll
             || (context.window_start.is_none() && self.aggregator.get_gather().is_none() && is_awaited)
-            || (!record.is_input_current || boot_count > 0)
+            || needs_reply
+                && (!record.is_input_current || boot_count > 0)
                 && passed
                     .as_ref()
                     .is_none_or(|passed| passed.signed.content.ancestry.boots.len() != boot_count);

@@ -223,7 +223,11 @@ impl Scheduler {
         let due_cycle = unused_cycle.and(environment.poll_due_cycle());
         // A round that can bind the cycle may use the reserve.
         self.admission_time = due_cycle.map_or(environment.admission_times.extra_round, |_| now);
+        // A full poll that starts later would only take the airtime of the next window.
+        let has_time = position.elapsed + (release_time * 3).min((position.period - position.window) / 4)
+            < position.period;
         let is_scheduled = unused_cycle.is_some()
+            && has_time
             && unused_cycle != self.attempted_cycle
             && environment.poll_scheduled_lead();
         match &mut self.state {
@@ -316,6 +320,20 @@ mod tests {
         let mut state = (Scheduler::default(), Environment::for_ring(7));
         assert_eq!(poll_plan_at(&mut state, 20, None, None).unwrap().cycle, Some(0));
         assert_eq!(poll_plan_at(&mut state, 3020, None, None).unwrap().cycle, Some(10));
+    }
+
+    #[test]
+    fn no_full_poll_starts_in_the_last_round_time_of_a_cycle() {
+        let mut state = (Scheduler::default(), Environment::for_ring(7));
+        let round_time = state.1.timing.get_round_time();
+        let mut has_plan_at = |remaining: Duration| {
+            state.1.now = Instant(0) + (Duration::from_secs(300) - remaining);
+            let previous = &Proposal::default();
+            let context =
+                Context { previous, demand: None, needs_full_poll: true, earliest_start: Instant(0) };
+            Scheduler::default().poll_plan(&mut state.1, &context).is_some()
+        };
+        assert_eq!([round_time * 2, round_time].map(&mut has_plan_at), [true, false]);
     }
 
     #[test]

@@ -55,20 +55,37 @@ impl Participant {
         call_with_context(runtime, draft, |context| self.submitter.handle_event(context, event));
     }
 
+    /// Returns whether the boot is unconfirmed and left to the scheduled round.
+    fn poll_boot_deferral(&mut self, runtime: &mut Runtime, trigger: RoundTrigger) -> bool {
+        let is_urgent = self.client.get_confirmed_round().is_some()
+            || trigger > RoundTrigger::None
+            || self.client.list_hints().next().is_some();
+        // An empty disk in a running log does not know the boot of its entry.
+        let needs_hint =
+            !runtime.get_member_state().has_known_history() && self.outcomes.sync.has_announcement();
+        self.boot_record.poll_deferral(&mut runtime.environment, is_urgent, needs_hint)
+    }
+
     /// Keeps the leader up to date.
     pub(super) fn advance_submission(&mut self, runtime: &mut Runtime, trigger: RoundTrigger) {
         self.client.acknowledge_local_write(runtime);
         let neighbors = &runtime.transport.forwarder.detector.neighbors;
         let accused =
             neighbors.compute_mask(|neighbor| !neighbor.is_standby && neighbor.has_sent_corrupt_data());
-        let need = self.client.find_need(runtime.get_device_state(), accused, trigger);
+        let mut need = self.client.find_need(runtime.get_device_state(), accused, trigger);
+        let is_deferred = self.poll_boot_deferral(runtime, trigger);
+        if is_deferred {
+            need = if self.client.describe_draft(runtime).has_reading { Need::Update } else { Need::None };
+        }
         if need == Need::None && self.submitter.is_dormant() {
             return;
         }
         let (record, call) =
             (self.client.build_record(runtime, accused, trigger), self.requests.get_latest_call());
         let is_changed = self.client.poll_stale_age(runtime) || !self.client.is_latest_record(&record, call);
-        let draft = Draft { need, is_changed, ..self.client.describe_draft(runtime) };
+        let mut draft = Draft { need, is_changed, ..self.client.describe_draft(runtime) };
+        draft.is_confirmed |= is_deferred;
+        draft.follows_windows |= is_deferred;
         for action in call_with_context(runtime, draft, |context| self.submitter.advance_state(context)) {
             match action {
                 Action::Sign(flags) => self.client.sign_record(runtime, (accused, trigger, call), flags),

@@ -75,6 +75,25 @@ fn wrong_clocks_around_most_of_the_council_are_still_a_minority() {
 }
 
 #[test]
+fn the_council_polls_no_clock_after_an_outage_of_the_whole_mesh() {
+    let mut simulation = start_settled_mesh(&create_grid(8));
+    let nodes = super::list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 3.0 * PERIOD_S - 19.0);
+    simulation.run_until(3.0 * PERIOD_S + 1.01);
+    let poll_count = Arc::new(AtomicU32::new(0));
+    let counter = poll_count.clone();
+    crate::schedules::observe_messages(&mut simulation, nodes, move |message| {
+        if let Message::Routed(Envelope { item: Item::Request(signed), .. }) = message
+            && matches!(signed.content.body, RequestBody::ReadClock { .. })
+        {
+            counter.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    assert_binding_cycles(&mut simulation, 3..6);
+    assert_eq!(poll_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
 fn wrong_clocks_at_half_of_the_council_delay_no_binding_round() {
     let mut simulation = start_settled_mesh(&create_grid(12));
     let nodes = list_nearest_devices(&simulation, get_first_proposer(&simulation), 48);

@@ -4,6 +4,7 @@ mod airtime;
 mod cell_results;
 mod center;
 mod certificates;
+mod cold_starts;
 mod collecting;
 mod committees;
 mod degraded_devices;
