@@ -77,16 +77,22 @@ impl TimeBound {
     }
 }
 
-/// The leading proposer's side. It holds the cycle of the latest proof, its statement, and its certificate.
+struct Proof {
+    cycle: u64,
+    statement: PassedTime,
+    certificate: Option<Arc<Certificate<PassedTime>>>,
+}
+
+/// The leading proposer's side, with the proof of the current cycle.
 #[derive(Default)]
-pub(super) struct TimeProver(Option<(u64, PassedTime, Option<Arc<Certificate<PassedTime>>>)>);
+pub(super) struct TimeProver(Option<Proof>);
 
 impl TimeProver {
     /// Has the time certified once in each cycle that the council cannot bind without a check, and sends it the certificate.
     pub fn advance_proof(&mut self, runtime: &mut Runtime) -> Option<()> {
         let (environment, checks) = (&runtime.environment, &runtime.clock_checks);
         let (cycle, node) = (environment.get_cycle_position().cycle, environment.node);
-        self.0.take_if(|(held_cycle, ..)| *held_cycle != cycle);
+        self.0.take_if(|proof| proof.cycle != cycle);
         // After a gap, any member may have started since the previous proof.
         let is_needed = has_unconfirmed_gap(runtime, cycle)
             || (checks.has_jumped && (self.0.is_some() || !super::is_cycle_proven(runtime, cycle)));
@@ -97,7 +103,8 @@ impl TimeProver {
             && runtime.select_leader(&configuration.list_proposers()) == Some(node))
         .then_some(())?;
         let unix_s = environment.get_mesh_time().as_secs();
-        let (_, statement, certificate) = self.0.get_or_insert((cycle, PassedTime { unix_s }, None));
+        let Proof { statement, certificate, .. } =
+            self.0.get_or_insert(Proof { cycle, statement: PassedTime { unix_s }, certificate: None });
         if certificate.is_none() {
             let threshold = build_threshold(&environment.mesh);
             let build_body = || RequestBody::SignTime(*statement);
