@@ -80,7 +80,8 @@ pub(crate) struct Neighbor {
     pub is_silent: bool,
     /// Whether its latest hello after a connection was not that of a [`HelloCause::Newcomer`].
     pub is_incumbent: bool,
-    has_wrong_answer: bool,
+    /// When its latest echo has arrived, if that was wrong.
+    wrong_answer_time: Option<Instant>,
     outbound_budget: ItemBudget,
     inbound_budget: ItemBudget,
     /// Until when it counts as failed for exceeding `inbound_budget`.
@@ -115,7 +116,7 @@ pub(crate) struct Neighbor {
 
 impl Neighbor {
     pub fn has_sent_corrupt_data(&self) -> bool {
-        self.has_wrong_answer || self.violation_end.is_some()
+        self.wrong_answer_time.is_some() || self.violation_end.is_some()
     }
 
     /// Notes one of the two replies to the challenge. Once both have passed, the next challenge is in the next cycle.
@@ -123,7 +124,7 @@ impl Neighbor {
         self.has_returned[reply_index] = true;
         if self.has_returned == [true; 2] {
             (self.challenge, self.is_silent) = (None, false);
-            if !self.has_wrong_answer {
+            if self.wrong_answer_time.is_none() {
                 let position = environment.get_cycle_position();
                 let remaining = position.period.saturating_sub(position.elapsed).min(MAX_CHALLENGE_INTERVAL);
                 // Until its test, a neighbor that has turned corrupt loses what it relays. Busy neighborhoods need longer.
@@ -198,7 +199,7 @@ impl Neighbors {
             neighbor.unstable_end.is_some() || (neighbor.has_slow_link && neighbor.has_late_echo)
         });
         let has_good_link = self.compute_mask(|neighbor| !neighbor.is_failed()) & !degraded != 0;
-        self.compute_mask(|neighbor| neighbor.is_demoted || neighbor.has_wrong_answer)
+        self.compute_mask(|neighbor| neighbor.is_demoted || neighbor.wrong_answer_time.is_some())
             | if has_good_link { degraded } else { 0 }
     }
 
@@ -377,8 +378,8 @@ impl Neighbors {
         neighbor.has_late_echo = environment.now > sent + compute_round_trip_limit(environment, index);
         let is_correct = echo.known_answers == Echo::compute_known_answers(echo.nonce);
         // Firmware that passes a test which it used to fail has been repaired.
-        neighbor.violation_end.take_if(|_| is_correct && neighbor.has_wrong_answer);
-        neighbor.has_wrong_answer = !is_correct;
+        neighbor.violation_end.take_if(|_| is_correct && neighbor.wrong_answer_time.is_some());
+        neighbor.wrong_answer_time = (!is_correct).then_some(environment.now);
         let [wall_us, mesh_us] = [echo.unix_ds, echo.unix_ds.saturating_add_signed(echo.correction_ds)]
             .map(|unix_ds| estimate_offset_us(environment, unix_ds, sent, environment.get_mesh_offset_us()));
         neighbor.clock_offsets_us = wall_us.zip(mesh_us).map(Into::into);
@@ -454,7 +455,13 @@ impl Neighbors {
             }
             neighbor.violation_end.take_if(|end| environment.poll_deadline(Timer::ViolationPenalty, *end));
             neighbor.unstable_end.take_if(|end| environment.poll_deadline(Timer::InstabilityPenalty, *end));
-            if !neighbor.is_unresponsive {
+            if neighbor.is_unresponsive {
+                // No echo can show a repair, so the verdict expires. The neighbors that still hear the device keep testing it.
+                let period = environment.mesh.get_policy().period;
+                neighbor
+                    .wrong_answer_time
+                    .take_if(|time| environment.poll_deadline(Timer::ViolationPenalty, *time + period));
+            } else {
                 let timeout = compute_challenge_timeout(environment, neighbor);
                 neighbor.is_silent |= neighbor.challenge.is_some_and(|(_, sent)| {
                     environment.poll_deadline(Timer::ChallengeTimeout, sent + timeout)

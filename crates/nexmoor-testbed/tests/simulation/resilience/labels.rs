@@ -36,6 +36,20 @@ fn a_weak_device_is_labeled_by_the_policy() {
     }
 }
 
+#[test]
+fn a_repaired_device_is_readmitted_while_two_of_its_links_are_down() {
+    let sides = vec![vec![NodeId(5)], vec![NodeId(3), NodeId(4)]];
+    let scenario = create_scenario(16, list_ring_links(16))
+        .add_fault(FaultKind::CorruptFirmware(FirmwareMode::Nan), [5], 0.0, 100.0)
+        .add_fault(FaultKind::Partition { sides, one_way: false }, [], 50.0, 10.0 * PERIOD_S);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(45.0);
+    assert_eq!(get_answer(&simulation, 10, MEAN).excluded, [NodeId(5)]);
+    simulation.run_until(2.0 * PERIOD_S + 40.0);
+    assert_eq!(get_answer(&simulation, 10, MEAN).excluded, []);
+    assert!(simulation.is_mesh_settled());
+}
+
 /// The outcomes of such rounds differ only in their headers, so a confirmation of one must not count for the next.
 #[test]
 fn a_round_on_unchanged_inputs_settles_everywhere() {
