@@ -67,3 +67,5 @@ Not tried: a leader need not forward a final record that only repeats its predec
 The copies for former recipients [slowed `streaming`](streaming_regression.md).
 
 **Closed.** The round still lacks such a reading, and its device now says so in `is_input_outdated` (`misses_the_roll_call`, `takes_several_readings`). See [No input is dropped or guessed in silence](../../decisions/input-losses.md).
+
+Three causes that need no fault were [fixed later](window_reading_missed_without_fault.md).

@@ -567,8 +567,12 @@ impl Collector {
             .triggers
             .find_close_time(context, counts, self.get_draft().is_some())
             .filter(|_| !is_held_back)?;
-        // A client's batch closes at once.
-        if self.attempt.announced_trigger < trigger && (is_recovery || trigger == RoundTrigger::Background) {
+        // A client's batch closes at once, unless it waits for the binding round's outcomes. Those of other regions then wait too.
+        let is_announced = is_recovery
+            || trigger == RoundTrigger::Background
+            || (context.latest.used_cycles.contains(context.get_cycle())
+                && context.environment.now < context.environment.binding_end);
+        if self.attempt.announced_trigger < trigger && is_announced {
             self.send_notice(context, trigger, actions);
         }
         let delivery_end =

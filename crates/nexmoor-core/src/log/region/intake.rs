@@ -227,12 +227,15 @@ impl Intake {
 
     /// Returns the latest cycle in which the device of `record` has signed one. In a window, a device signs only provisional
     /// records and those with a reading of that window, so any other has been delayed, unless it `may_answer` the poll by a
-    /// clock that is ahead.
+    /// clock that is ahead. An unsolicited record states its cycle.
     fn find_signing_cycle(&self, context: &Context<'_>, record: &Record, may_answer: bool) -> u64 {
         let position = context.environment.get_cycle_position();
-        let is_delayed = position.is_in_window
+        let cycle_start_s = context.get_mesh().get_policy().get_cycle_start(position.cycle).as_secs();
+        let is_delayed = (position.is_in_window
+            && !(record.is_provisional || has_window_reading(context.environment, record) || may_answer))
+            || record.precedes_cycle(cycle_start_s);
+        let is_delayed = is_delayed
             && polls_provisional(context.get_mesh())
-            && !(record.is_provisional || has_window_reading(context.environment, record) || may_answer)
             && self.arrivals.get(&record.node).is_none_or(|(_, cycle)| *cycle != position.cycle);
         position.cycle.saturating_sub(is_delayed.into())
     }

@@ -42,6 +42,8 @@ pub(super) struct Context<'a> {
     pub field_count: usize,
     /// When the current input window began, if it has not ended.
     pub window_start: Option<Instant>,
+    /// The Unix second at which the current cycle began.
+    pub cycle_start_s: u64,
     /// Without replicas, only a record that names the poll's round answers it.
     pub has_replicas: bool,
     /// Whether a provisional record leaves the poll open.
@@ -156,7 +158,8 @@ pub(super) struct ShardCollector {
 
 fn answers_poll(context: &Context<'_>, record: &Record, round: Round) -> bool {
     (context.has_replicas || record.polled_round == Some(round))
-        && !(record.is_provisional && context.polls_provisional)
+        && !(context.polls_provisional
+            && (record.is_provisional || record.precedes_cycle(context.cycle_start_s)))
 }
 
 impl ShardCollector {
@@ -212,14 +215,17 @@ impl ShardCollector {
         self.poll.as_ref().is_some_and(|poll| poll.cycle == Some(cycle))
     }
 
-    /// Returns the devices whose final records a batch has passed on since `time`.
-    pub fn list_passed(&self, time: Instant) -> NodeSet {
+    /// Returns the devices whose final records a batch has passed on since the cycle began at `time`, or `cycle_start_s`.
+    pub fn list_passed(&self, time: Instant, cycle_start_s: u64) -> NodeSet {
         let passed = self
             .passed
             .values()
             .filter(|passed| passed.close_time >= time)
             .map(|passed| &passed.signed.content);
-        passed.filter(|record| !record.is_provisional).map(|record| record.node).collect()
+        passed
+            .filter(|record| !record.is_provisional && !record.precedes_cycle(cycle_start_s))
+            .map(|record| record.node)
+            .collect()
     }
 
     fn insert_record(&mut self, context: &Context<'_>, signed: &Arc<Signed<Record>>, urgency: Urgency) {
@@ -577,7 +583,9 @@ impl ShardCollector {
         // The storing member asks again only for the devices that it has not heard.
         let is_first_answer = |poll: &Poll, record: &Record| {
             self.passed.get(&record.node).is_none_or(|passed| {
-                passed.poll != Some((poll.round, poll.cycle)) || passed.signed.content.is_provisional
+                passed.poll != Some((poll.round, poll.cycle))
+                    || passed.signed.content.is_provisional
+                    || passed.signed.content.precedes_cycle(context.cycle_start_s)
             })
         };
         let polled_round = self.get_open_poll().filter(|poll| {

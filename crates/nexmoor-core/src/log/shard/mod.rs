@@ -59,8 +59,12 @@ fn forward_record(
     record: Arc<Signed<Record>>,
     needs_reply: bool,
 ) {
-    // A device that is also a storing member must not take the record as a collecting member again.
-    let is_for_recipient = runtime.select_leader(recipients) == Some(runtime.environment.node);
+    // A device that is also a storing member must not take the record as a collecting member again. It does so with any
+    // record that comes from its own device without `is_for_recipient`.
+    let (node, mesh) = (runtime.environment.node, &runtime.environment.mesh);
+    let is_own_offer =
+        record.content.node == node && recipients == list_parents(runtime, mesh.get_node_shard(node));
+    let is_for_recipient = is_own_offer || runtime.select_leader(recipients) == Some(node);
     runtime.send_item(Audience::Any, recipients, &Item::Record { record, needs_reply, is_for_recipient });
 }
 
@@ -106,6 +110,7 @@ impl ShardMember {
             nodes: mesh.get_zone_nodes(self.shard),
             field_count: count_input_fields(mesh),
             window_start: position.is_in_window.then(|| environment.get_cycle_start()),
+            cycle_start_s: policy.get_cycle_start(position.cycle).as_secs(),
             has_replicas: mesh.get_policy().input_replicas > 0,
             polls_provisional: polls_provisional(mesh),
             times: BatchTimes {
@@ -366,11 +371,12 @@ impl ShardMember {
             .poll_deadline(Timer::FullPollStart, now + start.saturating_sub(position.elapsed))
             .then_some(())?;
         let Membership { absent, excluded, suspended, .. } = &header.membership;
+        let cycle_start_s = runtime.environment.mesh.get_policy().get_cycle_start(position.cycle).as_secs();
         let request = ShardPoll {
             round: round.get_next().max(runtime.get_next_round()),
             shard: self.shard,
             cycle: Some(position.cycle),
-            held: self.collector.list_passed(runtime.environment.get_cycle_start()),
+            held: self.collector.list_passed(runtime.environment.get_cycle_start(), cycle_start_s),
             optional: [absent, excluded, suspended].into_iter().flat_map(NodeSet::iter).collect(),
             reference: None,
         };

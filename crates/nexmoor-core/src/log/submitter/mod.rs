@@ -57,6 +57,13 @@ pub(crate) struct Draft {
     pub is_history_full: bool,
 }
 
+impl Draft {
+    /// Returns whether the device usually takes a reading in each window, and has none of this cycle.
+    fn lacks_reading(&self) -> bool {
+        self.follows_windows && !self.has_reading
+    }
+}
+
 /// The members that take this device's records, each list in the order in which they lead.
 pub(crate) struct Collectors {
     /// The collecting site of the shard, unless the shard is a whole region.
@@ -109,7 +116,7 @@ impl Context<'_> {
     /// without that reading could close its shard's batch, and the reading would then need a further round.
     fn find_reading_deadline(&self) -> Option<Instant> {
         let margin = SUBMISSION_MARGIN.min(self.position.period.saturating_sub(self.position.window) / 8);
-        let is_expected = self.has_replicas && self.draft.follows_windows && !self.draft.has_reading;
+        let is_expected = self.has_replicas && self.draft.lacks_reading();
         Some(self.get_window_end() + margin).filter(|time| is_expected && self.now < *time)
     }
 }
@@ -120,6 +127,8 @@ pub(crate) struct RecordFlags {
     pub is_provisional: bool,
     /// Without replicas: the round of the poll that it answers, and [`Record::polled_s`](crate::wire::Record::polled_s).
     pub polled: Option<(Round, u64)>,
+    /// [`Record::is_unsolicited`](crate::wire::Record::is_unsolicited). A change of it alone needs no new record.
+    pub is_unsolicited: bool,
 }
 
 /// How a copy of the latest record asks to be handled.
@@ -205,8 +214,8 @@ struct FinalRecords {
 struct LatestRecord {
     flags: RecordFlags,
     input_id: Option<RecordVersion>,
-    /// [`Draft::has_reading`] when it was signed.
-    has_reading: bool,
+    /// Whether the device [lacked its usual reading](Draft::lacks_reading) when it was signed.
+    lacks_reading: bool,
     time: Instant,
     cycle: u64,
     /// Whether no full poll is about to collect it.
@@ -361,6 +370,7 @@ impl Submitter {
         RecordFlags {
             is_provisional: (position.is_in_window && expects_input) || (is_input_near && was_provisional),
             polled,
+            is_unsolicited: false,
         }
     }
 
@@ -404,12 +414,20 @@ impl Submitter {
         poll.status == PollStatus::Due && !(self.is_reminded(context) && awaits_reading)
     }
 
-    /// Returns when a changed record may be signed. The last input of a window does not wait past its end.
-    fn find_budget_time(&self, Context { now, position, timeout, .. }: &Context<'_>) -> Instant {
-        let wait = (self.budget_end - *now).saturating_sub(*timeout * (RECORD_BURST_COUNT - 1));
-        *now + match position.elapsed.checked_sub(position.window) {
+    /// Returns when a changed record with `flags` may be signed. The record that completes a window does not wait past its end,
+    /// however far the rate limit lies ahead: the successor of a provisional record, or one with a further reading of the window.
+    fn find_budget_time(&self, context: &Context<'_>, flags: RecordFlags) -> Instant {
+        let Context { now, position, timeout, draft, .. } = *context;
+        let wait = (self.budget_end - now).saturating_sub(timeout * (RECORD_BURST_COUNT - 1));
+        let completes_window = self.latest.as_ref().is_some_and(|latest| {
+            latest.cycle == position.cycle
+                && !flags.is_provisional
+                && (latest.flags.is_provisional
+                    || (latest.input_id != draft.input_id && draft.has_reading && !draft.is_after_window))
+        });
+        now + match position.elapsed.checked_sub(position.window) {
             None => wait.min(position.window - position.elapsed),
-            Some(elapsed) if elapsed < *timeout && wait < *timeout => Duration::ZERO,
+            Some(elapsed) if completes_window || (elapsed < timeout && wait < timeout) => Duration::ZERO,
             Some(_) => wait,
         }
     }
@@ -417,7 +435,8 @@ impl Submitter {
     /// Returns when a reading from after the window may be signed. With replicas, it waits for the outcome of the scheduled round,
     /// which needs the airtime. The readings then leave in the order of their submissions, and not in one burst. That of a
     /// restarted device leaves at once, since the round that confirms its boot would otherwise need a successor. So does one that
-    /// its leader's batch can still take: the cycle's first within a timeout, and any other within [`SUBMISSION_MARGIN`].
+    /// is within [`SUBMISSION_MARGIN`], or that the window was expected to bring: it joins the scheduled round if its leader's batch is
+    /// still open, and otherwise reaches the storing leader in time to share one round with all other late readings.
     fn find_release_time(&mut self, context: &Context<'_>) -> Option<Instant> {
         let Context { now, position, draft, .. } = *context;
         let window_end = context.get_window_end();
@@ -425,7 +444,8 @@ impl Submitter {
             latest.cycle == position.cycle
                 && !latest.flags.is_provisional
                 && latest.input_id != draft.input_id
-                && now > window_end + if latest.has_reading { SUBMISSION_MARGIN } else { context.timeout }
+                && !latest.lacks_reading
+                && now > window_end + SUBMISSION_MARGIN
         };
         let outcome_time =
             self.bound_cycle.filter(|(cycle, _)| *cycle == position.cycle).map(|(_, time)| time);
@@ -450,7 +470,7 @@ impl Submitter {
         let mut latest = LatestRecord {
             flags,
             input_id: draft.input_id,
-            has_reading: draft.has_reading,
+            lacks_reading: draft.lacks_reading(),
             time: now,
             cycle: position.cycle,
             needs_reply: draft.is_history_full
@@ -607,11 +627,18 @@ impl Submitter {
                 self.is_missed
             }
             Some(latest) => context.draft.is_changed || latest.flags != flags || self.is_missed,
+            // The record would state the acknowledged input, and its batch could close without the one that is being written.
+            None if context.draft.is_writing
+                && context.draft.is_confirmed
+                && context.draft.input_id == context.draft.acknowledged_input_id =>
+            {
+                self.is_missed
+            }
             None => need > Need::None || self.is_missed,
         };
         let (is_answer, budget_time) = (
             self.is_answer_due(context),
-            self.find_budget_time(context).max(release_time.unwrap_or_default()).max(self.pause_end),
+            self.find_budget_time(context, flags).max(release_time.unwrap_or_default()).max(self.pause_end),
         );
         // A new record would displace the original in the queues, or follow it into a further batch.
         let is_repeated = is_answer && !is_outdated && self.repeat_record(context, &mut actions);
@@ -619,7 +646,8 @@ impl Submitter {
         let is_new = is_answer || (is_outdated && budget_time <= context.now);
         if is_new {
             self.sign_record(context, flags);
-            actions.push(Action::Sign(flags));
+            let is_unsolicited = !is_answer && context.draft.is_after_window;
+            actions.push(Action::Sign(RecordFlags { is_unsolicited, ..flags }));
         } else if is_outdated {
             actions.push(Action::Arm(Timer::RecordRateLimit, budget_time));
         }

@@ -10,8 +10,10 @@ const REGION: [NodeId; 3] = [NodeId(7), NodeId(8), NodeId(9)];
 const LEADER: NodeId = SHARD[0];
 const ONCE: Handling = Handling { needs_reply: false, is_for_recipient: false };
 const REPEATED: Handling = Handling { needs_reply: true, is_for_recipient: false };
-const FINAL: Action = Action::Sign(RecordFlags { is_provisional: false, polled: None });
-const PROVISIONAL: Action = Action::Sign(RecordFlags { is_provisional: true, polled: None });
+const FINAL: Action =
+    Action::Sign(RecordFlags { is_provisional: false, polled: None, is_unsolicited: false });
+const PROVISIONAL: Action =
+    Action::Sign(RecordFlags { is_provisional: true, polled: None, is_unsolicited: false });
 
 struct Device {
     submitter: Submitter,
@@ -165,11 +167,17 @@ fn a_poll_before_the_scheduled_round_is_answered_with_the_reading_or_at_the_wind
 }
 
 #[test]
-fn a_reading_just_after_the_window_is_not_held() {
-    for (time_s, expected) in
-        [(20.1, vec![FINAL, send_once(LEADER)]), (20.9, vec![FINAL, publish_to_all()]), (21.1, vec![])]
-    {
+fn a_reading_after_the_window_is_not_held_if_it_is_expected_or_within_the_margin() {
+    let sign =
+        |is_unsolicited| Action::Sign(RecordFlags { is_provisional: false, polled: None, is_unsolicited });
+    for (follows_windows, time_s, expected) in [
+        (true, 20.1, vec![sign(false), send_once(LEADER)]),
+        (true, 23.0, vec![sign(true), publish_to_all()]),
+        (false, 20.1, vec![sign(true), publish_to_all()]),
+        (false, 20.3, vec![]),
+    ] {
         let mut device = Device::new();
+        device.draft.follows_windows = follows_windows;
         device.receive_poll(15.0, LEADER);
         device.run_pass(time_s - 0.1, None);
         device.draft.is_after_window = true;
@@ -202,7 +210,7 @@ fn any_other_poll_in_the_window_is_answered_at_once_and_again_at_its_end() {
 fn without_replicas_every_poll_is_answered_at_once() {
     let mut device = Device { has_replicas: false, ..Device::new() };
     let sign = |is_provisional, time_s| {
-        Action::Sign(RecordFlags { is_provisional, polled: Some((Round(5), time_s)) })
+        Action::Sign(RecordFlags { is_provisional, polled: Some((Round(5), time_s)), is_unsolicited: false })
     };
     assert_eq!(device.receive_poll(15.0, LEADER)[0], sign(true, 15));
     assert_eq!(device.run_pass(20.0, None)[0], sign(false, 20));
@@ -270,8 +278,9 @@ fn a_reading_from_after_the_window_waits_for_the_outcome_of_the_scheduled_round(
     );
     // That outcome is of an earlier round, which binds no cycle.
     assert_eq!([device.run_pass(25.0, None), device.run_pass(25.0, Some(Event::Bound))], [[], []]);
-    assert_eq!(device.run_pass(26.0, None), [FINAL, publish_to_all()]);
-    assert_eq!(device.store_input(27.0), [FINAL, publish_to_all()]);
+    let unsolicited = Action::Sign(RecordFlags { is_provisional: false, polled: None, is_unsolicited: true });
+    assert_eq!(device.run_pass(26.0, None), [unsolicited.clone(), publish_to_all()]);
+    assert_eq!(device.store_input(27.0), [unsolicited, publish_to_all()]);
 }
 
 #[test]
@@ -290,6 +299,14 @@ fn a_client_that_waits_during_its_write_has_no_earlier_record_sent_again() {
     device.store_input(5.0);
     device.draft = Draft { need: Need::Round, is_changed: true, is_writing: true, ..device.draft };
     assert_eq!(device.run_pass(25.0, None), []);
+}
+
+#[test]
+fn a_client_that_waits_during_its_write_has_no_record_of_the_acknowledged_input_signed() {
+    let mut device = Device::new();
+    device.receive_poll(15.0, LEADER);
+    device.draft = Draft { need: Need::Round, is_changed: true, is_writing: true, ..device.draft };
+    assert_eq!(device.run_pass(20.05, None), []);
 }
 
 #[test]

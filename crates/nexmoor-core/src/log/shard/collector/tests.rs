@@ -70,6 +70,7 @@ impl Fixture {
             },
             receipt_interval: Duration::from_secs(2),
             admission_time: Instant(0),
+            cycle_start_s: 0,
             shown_round: match time_s {
                 ..90 => (Some(Round(7)), Instant(0)),
                 _ => (Some(self.outcome_round), Instant(90 * SECOND_US)),

@@ -2,27 +2,26 @@
 
 use nexmoor_core::NodeId;
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::super::shards::create_shards;
-use super::super::{
-    MEAN, PERIOD_S, WINDOW_S, assert_total, create_regions, get_answer, has_binding_answers,
-    start_settled_mesh,
-};
+use super::super::{MEAN, PERIOD_S, WINDOW_S, assert_total, create_regions, get_answer, has_binding_answers};
 use crate::schedules::SETTLE_S;
 
 const LATE_NODES: [NodeId; 4] = [NodeId(5), NodeId(30), NodeId(55), NodeId(80)];
 const WINDOW_END_S: f64 = PERIOD_S + WINDOW_S;
 
 /// Runs until every device has the binding answers of the second cycle. The readings of [`LATE_NODES`] are 3 in place of 2,
-/// and their clients send them `delays_s` after the window's end.
+/// and their clients send them `delays_s` after the window's end and wait. The quota changes too.
 fn run_late_cycle(mut scenario: Scenario, delays_s: [f64; 4]) -> Simulation {
     for reading in scenario.readings.iter_mut().filter(|reading| reading.cycle == 1) {
         if let Some(index) = LATE_NODES.iter().position(|node| *node == reading.node) {
             (reading.at_s, reading.values) = (Some(WINDOW_END_S + delays_s[index]), vec![3.0]);
         }
     }
-    let mut simulation = start_settled_mesh(&scenario);
+    scenario.parameters.insert("quota".into(), vec![1e8, 2e8]);
+    let options = SimulationOptions { has_waiting_clients: true, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
     simulation.run_until(WINDOW_END_S);
     assert!(simulation.wait_until(SETTLE_S, |simulation| {
         simulation.get_mesh().get_nodes().all(|node| has_binding_answers(simulation, node))

@@ -16,6 +16,7 @@ mod second_readings;
 mod summary_size;
 mod table_limit;
 mod undecided_rounds;
+mod window_ends;
 
 use nexmoor_core::NodeId;
 use nexmoor_testbed::scenario::Scenario;
