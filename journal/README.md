@@ -90,7 +90,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is the agent structured, and how small is it? | [agent-process](decisions/agent-process.md), [footprint](decisions/footprint.md), [device-budget](decisions/device-budget.md) |
 | How is its state stored? | [storage](decisions/storage.md) |
 | What does a client wait for, and what are its limits? | [client-contract](decisions/client-contract.md), [api-limits](decisions/api-limits.md) |
-| How is the software upgraded? | [staged-upgrades](decisions/staged-upgrades.md) |
+| How is the software upgraded? | [staged-upgrades](decisions/staged-upgrades.md), [outdated-releases](decisions/outdated-releases.md) |
 | Which keys exist? | [keys](decisions/keys.md) |
 | How are spreadsheets read? | [input-files](decisions/input-files.md), [group-names](decisions/group-names.md) |
 | How is a MODFLOW model imported? | [modflow-import](decisions/modflow-import.md) |

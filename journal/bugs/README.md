@@ -151,13 +151,14 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [refused_quota_after_rotation](fleet/refused_quota_after_rotation.md): A rotation put a refused quota in force
 - [refused_suspension_undoes_acknowledged](fleet/refused_suspension_undoes_acknowledged.md): Running a refused `suspend` again undid an acknowledged one
 - [refused_suspension_wins](fleet/refused_suspension_wins.md): A refused order replaced the acknowledged one on every disk
+- [repeated_start_demands_epoch](fleet/repeated_start_demands_epoch.md): A repeated `start` advised an epoch
 - [replace_loses_rotated_quota](fleet/replace_loses_rotated_quota.md): A recovery lost a quota that was set during a rotation
 - [replace_resumes_suspended](fleet/replace_resumes_suspended.md): Replacing a device resumed it
 - [replacement_skips_checks](fleet/replacement_skips_checks.md): A replacement spread a plan that every other agent refused
 - [replanned_mesh_withholds_acknowledgment](fleet/replanned_mesh_withholds_acknowledgment.md): A mesh from a second plan gave no local acknowledgment
 - [replicas_change_drops_input](fleet/replicas_change_drops_input.md): A change from `input_replicas = 0` dropped an acknowledged input
 - [restart_after_switch_loses_binding](fleet/restart_after_switch_loses_binding.md): A restart after a switch lost the binding answer (open for a device that never had it) (**open**)
-- [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state (**open** for a manifest that is submitted during an outage)
+- [restart_during_update_loses_state](fleet/restart_during_update_loses_state.md): A restart during a manifest update lost the state
 - [restored_allotments_change_stage](fleet/restored_allotments_change_stage.md): Restored allotments got another stage name, and began at 0
 - [restored_plan_keeps_operator_key](fleet/restored_plan_keeps_operator_key.md): A second rotation from a backup left the stolen operator key valid
 - [restored_plan_revives_key](fleet/restored_plan_revives_key.md): A plan from a backup made a revoked key valid again
@@ -435,7 +436,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
 - [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
 - [forged_ballot_diverts_votes](rounds/forged_ballot_diverts_votes.md): A forged ballot could divert votes (**open** for long requests)
-- [forged_decision_restarts_proof_fetch](rounds/forged_decision_restarts_proof_fetch.md): A forged decision restarted the fetch of a neighbor's proof without end (**open**)
+- [forged_decision_restarts_proof_fetch](rounds/forged_decision_restarts_proof_fetch.md): A forged decision restarted the fetch of a neighbor's proof without end
 - [forged_forecast_blocks_agent](rounds/forged_forecast_blocks_agent.md): A forged forecast blocked the agent that merged it
 - [fresh_call_blocks_boot](rounds/fresh_call_blocks_boot.md): A `fresh=true` call during the binding iteration delayed a restarted device
 - [full_disks_break_quorum](rounds/full_disks_break_quorum.md): Full disks on a third of the devices stopped the binding rounds
@@ -575,11 +576,18 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 
 ## upgrades
 
+- [K65_rotated_key_activates](upgrades/K65_rotated_key_activates.md): A rotated-out operator key activated a release (K65)
+- [K66_neighbor_offers_earlier_release](upgrades/K66_neighbor_offers_earlier_release.md): A neighbor made a wiped device run an earlier release (K66)
 - [delayed_quota_overrides_later_one](upgrades/delayed_quota_overrides_later_one.md): Every value of release 0.4.0 had the same version
 - [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): An earlier build of 0.4.0 takes a newer state for damage
+- [full_disk_blocks_activation](upgrades/full_disk_blocks_activation.md): A full disk kept an activation from the devices behind it
+- [garbled_frames_stop_release](upgrades/garbled_frames_stop_release.md): Garbled frames stopped the transfer of a release
 - [gradual_upgrade](upgrades/gradual_upgrade.md): An upgrade that visited the council a few devices at a time never resumed
 - [interrupted_extraction_fills_disk](upgrades/interrupted_extraction_fills_disk.md): Each interrupted extraction left a copy of the executable
 - [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned
+- [release_exits_at_start](upgrades/release_exits_at_start.md): A release that exited at its start left no way to correct it
+- [release_fills_disks](upgrades/release_fills_disks.md): One oversized release filled every disk
+- [restored_disk_blocks_next_release](upgrades/restored_disk_blocks_next_release.md): A restored data directory never ran another release, or never started
 - [rolling_upgrade](upgrades/rolling_upgrade.md): Two builds of 0.4.0 connect and exclude each other
 - [slot_log_returns_older_state](upgrades/slot_log_returns_older_state.md): A bad block and a second fault returned an older state as the latest
 - [slow_source_stalls_release](upgrades/slow_source_stalls_release.md): One slow neighbor delayed every second block of a release
@@ -590,6 +598,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [upgrade_loses_binding_heads](upgrades/upgrade_loses_binding_heads.md): An upgrade from 0.3.0 loses that cycle's iterated binding heads (**open**)
 - [upgraded_device_reverts_cap](upgrades/upgraded_device_reverts_cap.md): A device that missed the upgrade reverted a cap
 - [upgraded_input_expires_early](upgrades/upgraded_input_expires_early.md): Inputs of 0.1.0 expire early under a new `max_input_age`
+- [wiped_device_counts_as_staged](upgrades/wiped_device_counts_as_staged.md): A wiped device still counted as staged
 - [wiped_device_stalls_on_smaller_frames](upgrades/wiped_device_stalls_on_smaller_frames.md): A wiped device never fetched the release after a manifest had lowered the frame size
 
 ## valve

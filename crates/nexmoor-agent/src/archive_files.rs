@@ -6,7 +6,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::task::{Context, Poll};
@@ -25,6 +25,20 @@ use crate::types::Problem;
 const MANIFEST_PREFIX: &str = "archive.manifest.";
 /// The free space that a write must leave, so that the state's slots can still grow to their limit.
 const RESERVED_BYTES: u64 = 7 << 20;
+
+/// Fails if a write of `byte_count` bytes in `directory` would leave less than [`RESERVED_BYTES`].
+pub(crate) fn check_free_space(directory: &Path, byte_count: u64) -> io::Result<()> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    // A file system without a fixed size reports no blocks.
+    if statistics.f_blocks > 0 && free_bytes < RESERVED_BYTES + byte_count {
+        let message = format!(
+            "{byte_count} more bytes do not fit: {free_bytes} bytes are free, and {RESERVED_BYTES} are reserved for the state"
+        );
+        return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+    }
+    Ok(())
+}
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 struct ArchiveFiles {
@@ -118,14 +132,7 @@ impl ArchiveFiles {
 
     /// Durably writes `bytes` to the file `name`, which is opened with `options`.
     fn write_file(&self, name: &str, options: &mut OpenOptions, bytes: &[u8]) -> io::Result<()> {
-        let statistics = rustix::fs::statvfs(&self.directory)?;
-        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-        // A file system without a fixed size reports no blocks.
-        if statistics.f_blocks > 0 && free_bytes < RESERVED_BYTES + bytes.len() as u64 {
-            let message =
-                format!("{free_bytes} bytes are free, and {RESERVED_BYTES} are reserved for the state");
-            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
-        }
+        check_free_space(&self.directory, bytes.len() as u64)?;
         let mut file = options.create(true).mode(0o600).open(self.directory.join(name))?;
         let previous_bytes = file.metadata()?.len();
         file.write_all(bytes)

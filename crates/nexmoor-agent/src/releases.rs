@@ -11,19 +11,20 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nexmoor_core::{Agent, NodeId};
-use nexmoor_upgrade::{Channel, Device, Environment, Radio, Schedule, Store, StoreStatus, Target};
-use tracing::{error, info};
+use nexmoor_upgrade::{
+    Channel, Device, Environment, OperatorKey, Radio, Schedule, Store, StoreStatus, Target,
+};
+use tracing::{info, warn};
 
-use crate::DeviceIdentity;
+use crate::archive_files::check_free_space;
 use crate::launcher::check_executable;
+use crate::{DeviceIdentity, generate_secret};
 
 /// Further frames are dropped, as by a radio.
 const QUEUE_LENGTH: usize = 64;
 const ENVIRONMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A refused release is checked again after this time, since a full disk or the manifest may have changed.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(600);
-/// The wait after a failed write of the link to the activated release.
-const COMMIT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 type Task = Box<dyn FnOnce(&mut Channel) + Send>;
 
@@ -72,11 +73,16 @@ fn build_environment(agent: &Agent, now: nexmoor_core::Instant) -> Environment {
     let (cycle, cycle_offset) = policy.locate_cycle(agent.get_mesh_time(now));
     let (input_window, period) = policy.get_cycle_lengths(cycle);
     let radio = manifest.radio;
+    let indexes = mesh.get_peers(node).iter().map(|neighbor| neighbor.node.to_index());
     Environment {
         manifest_version: manifest.version,
         device_count: manifest.devices.len() as u32,
         node: node.to_index() as u32,
-        neighbors: mesh.get_peers(node).iter().map(|neighbor| neighbor.node.to_index() as u32).collect(),
+        neighbors: indexes.map(|index| (index as u32, manifest.devices[index].signing_key)).collect(),
+        operator_key: OperatorKey {
+            public_key: manifest.operator_key,
+            generation: manifest.get_generation(),
+        },
         radio: Radio {
             max_frame_bytes: radio.max_frame_bytes,
             frame_overhead_bytes: radio.frame_overhead_bytes,
@@ -108,29 +114,32 @@ fn run_channel(
     outputs: &tokio::sync::mpsc::Sender<Output>,
 ) {
     let mut recheck_time = Instant::now() + RECHECK_INTERVAL;
+    let mut probation_end = Some(Instant::now() + lock_shared(shared).environment.schedule.period);
     loop {
+        if probation_end.take_if(|time| Instant::now() >= *time).is_some()
+            && let Err(error) = channel.store.end_probation()
+        {
+            warn!(%error, "the end of the running release's probation cannot be written");
+        }
         if Instant::now() >= recheck_time {
             recheck_time = Instant::now() + RECHECK_INTERVAL;
             channel.store.forget_refusals();
         }
+        channel.set_environment(lock_shared(shared).environment.clone());
         channel.store.check_releases();
         let now = Instant::now();
-        lock_shared(shared).status = channel.store.get_status();
-        channel.set_environment(lock_shared(shared).environment.clone());
         while let Some((neighbor, frame)) = channel.poll_frame(now) {
             let _ = outputs.try_send(Output::Frame(NodeId(neighbor as _), frame));
         }
-        let mut timeout = channel.poll_timeout(now).map_or(recheck_time, |time| time.min(recheck_time));
-        if channel.is_switch_due(now) {
-            match channel.store.commit_successor() {
-                Ok(path) => {
-                    info!(path = %path.display(), "switching to the decided release");
-                    return drop(outputs.blocking_send(Output::Successor(path)));
-                }
-                Err(error) => error!(%error, "the decided release cannot be activated"),
-            }
-            timeout = timeout.min(now + COMMIT_RETRY_INTERVAL);
+        if channel.is_switch_due(now)
+            && let Some(path) = channel.store.commit_successor()
+        {
+            info!(path = %path.display(), "switching to the decided release");
+            return drop(outputs.blocking_send(Output::Successor(path)));
         }
+        lock_shared(shared).status = channel.store.get_status();
+        let timeout =
+            channel.poll_timeout(now).into_iter().chain(probation_end).fold(recheck_time, Instant::min);
         match tasks.recv_timeout(timeout.saturating_duration_since(now)) {
             Ok(task) => {
                 channel.set_environment(lock_shared(shared).environment.clone());
@@ -148,11 +157,14 @@ impl Releases {
         let environment_time = nexmoor_core::Instant(0);
         let environment = build_environment(agent, environment_time);
         let own_path = std::env::current_exe().unwrap_or_default();
+        let (directory, secret) = (data_directory.to_owned(), generate_secret()?);
         let device = Device {
             recovery_key: identity.recovery_key,
             signing_key: identity.keys.to_signing_key(),
             target: Target::read_executable(&own_path).ok(),
             check_executable: Box::new(check_executable),
+            check_space: Box::new(move |byte_count| check_free_space(&directory, byte_count)),
+            nonce: std::array::from_fn(|index| secret[index]),
         };
         let store = Store::open(data_directory, device, &own_path);
         let shared =
@@ -174,7 +186,14 @@ impl Releases {
     pub fn update_environment(&mut self, agent: &Agent, now: nexmoor_core::Instant) {
         if now >= self.environment_time + ENVIRONMENT_INTERVAL {
             self.environment_time = now;
-            lock_shared(&self.shared).environment = build_environment(agent, now);
+            let environment = build_environment(agent, now);
+            let version = environment.manifest_version;
+            // A new manifest numbers the staged devices anew, and may revoke the operator key.
+            if std::mem::replace(&mut lock_shared(&self.shared).environment, environment).manifest_version
+                != version
+            {
+                let _ = self.handle.tasks.try_send(Box::new(|_| ()));
+            }
         }
     }
 

@@ -249,7 +249,8 @@ pub fn run_agent(
         return launcher::run_own_check(&options, registry, hooks);
     }
     if let Some(path) = launcher::find_activated_executable(&options) {
-        return Err(launcher::replace_process(&path).into());
+        let error = launcher::replace_process(&path);
+        tracing::error!(%error, "the activated release cannot be started, so the installed one runs");
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run_server = || {

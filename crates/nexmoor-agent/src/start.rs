@@ -142,8 +142,8 @@ fn explain_refusal(mesh: &Mesh, disks: &CouncilDisks, refusal: StartRefusal) -> 
     }
 }
 
-/// Returns the durable record of the start of `mesh`. That is the earlier record if it needed no list, or if a listed
-/// boot still awaits its list, as after an interruption.
+/// Returns the durable record of the start of `mesh`. That is the earlier record if a listed boot still awaits its list, as
+/// after an interruption, and that record without its list if a quorum can vote in its log.
 async fn record_start(
     client: &Client,
     plan_directory: &Path,
@@ -154,22 +154,21 @@ async fn record_start(
     let mut previous = StartRecord::read(plan_directory)?;
     let (log_id, signed_start) = loop {
         let disks = poll_disks(client, mesh).await?;
-        let is_repeatable = |record: &mut StartRecord| {
-            let mut reports = disks.reports.values();
-            match &record.signed_start {
-                Some(start) => reports
-                    .filter_map(|report| report.nonce)
-                    .any(|nonce| start.list.find_admitted_round(mesh, nonce).is_some()),
-                None => {
-                    record.start.manifest_version == mesh.get_manifest().version
-                        && disks.has_voting_quorum(&mesh.get_first_configuration().council)
-                        && reports
-                            .all(|report| report.log_id.is_none_or(|log_id| log_id == record.start.log_id))
-                }
-            }
+        let is_awaited = |record: &mut StartRecord| {
+            let mut nonces = disks.reports.values().filter_map(|report| report.nonce);
+            (record.signed_start.as_ref()).is_some_and(|start| {
+                nonces.any(|nonce| start.list.find_admitted_round(mesh, nonce).is_some())
+            })
         };
-        if let Some(record) = previous.take_if(is_repeatable) {
+        if let Some(record) = previous.take_if(is_awaited) {
             return Ok(record);
+        }
+        if let Some(&StartRecord { start, .. }) = previous.as_ref()
+            && start.manifest_version == mesh.get_manifest().version
+            && disks.has_voting_quorum(&mesh.get_first_configuration().council)
+            && disks.reports.values().all(|report| report.log_id.is_none_or(|log_id| log_id == start.log_id))
+        {
+            return Ok(StartRecord { start, signed_start: None });
         }
         match plan_start(mesh, previous.as_ref().map(|record| record.start), &disks) {
             Ok(StartPlan::Unneeded(log_id)) => break (log_id, None),

@@ -1,8 +1,8 @@
 //! The state machine that copies releases and activations between neighbors, and tells when to switch.
 //!
 //! A device advertises its holdings to each neighbor that may lack something, and pulls what it lacks one frame at a time.
-//! Invariants: frames are not authenticated, so only verified objects change the store. The channel keeps to a share of
-//! the airtime whatever arrives, and a device without a release sends only replies.
+//! Invariants: only verified objects change the store, since most frames are not authenticated. The channel keeps to a share
+//! of the airtime whatever arrives, and a device without a release sends only replies.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -10,9 +10,11 @@ use std::time::{Duration, Instant};
 use crate::message::{DATA_OVERHEAD_BYTES, Holdings, Message, Object, Request};
 use crate::release::BLOCK_BYTES;
 use crate::schedule::Phase;
-use crate::signed::{decode_value, encode_value};
+use crate::signed::{Hash, PublicKey, decode_value, encode_value};
 use crate::staged_set::StagedSet;
-use crate::{ReleaseError, Schedule, Store};
+use crate::survey::Survey;
+use crate::trailer::{TRAILER_BYTES, compute_trailer, derive_survey_key};
+use crate::{OperatorKey, ReleaseError, ReleaseId, Schedule, Store};
 
 /// The share of the airtime for the blocks of an undecided release, for which nobody waits.
 const STAGING_AIRTIME_SHARE: f64 = 0.05;
@@ -50,8 +52,9 @@ impl Radio {
         (4 * self.compute_frame_interval(self.max_frame_bytes.into(), STAGING_AIRTIME_SHARE)).max(MIN_TIMEOUT)
     }
 
-    fn get_max_content_bytes(&self) -> u16 {
-        self.max_frame_bytes.saturating_sub(DATA_OVERHEAD_BYTES as u16).max(1)
+    fn get_max_content_bytes(&self, has_trailer: bool) -> u16 {
+        let overhead_bytes = DATA_OVERHEAD_BYTES + usize::from(has_trailer) * TRAILER_BYTES;
+        self.max_frame_bytes.saturating_sub(overhead_bytes as u16).max(1)
     }
 }
 
@@ -64,8 +67,10 @@ pub struct Environment {
     pub device_count: u32,
     /// This device.
     pub node: u32,
-    /// The radio neighbors.
-    pub neighbors: Vec<u32>,
+    /// The radio neighbors, with their signing keys.
+    pub neighbors: BTreeMap<u32, PublicKey>,
+    /// The key that may activate a release.
+    pub operator_key: OperatorKey,
     /// The radio.
     pub radio: Radio,
     /// The cycles.
@@ -81,8 +86,13 @@ struct Peer {
     /// When it was last sent an advertisement that expects a reply, and how many of those it has had since a change.
     advertisements: Option<(Instant, u32)>,
     is_reply_due: bool,
-    /// Its latest unanswered request.
-    request: Option<Request>,
+    /// Its latest unanswered request, and whether that had a trailer.
+    request: Option<(Request, bool)>,
+    /// Whether it has sent a trailer since its latest failure, so that a reply without one is garbled.
+    sends_trailers: bool,
+    survey: Survey,
+    /// The latest two of its releases that name a rotated-out key. They are not fetched again.
+    revoked_ids: [Option<ReleaseId>; 2],
     /// When it last failed to deliver an object.
     failure_time: Option<Instant>,
     /// The sum of the timeouts of all requests that it has been sent. The source with the lowest is asked next.
@@ -95,6 +105,13 @@ struct Transfer {
     content: Vec<u8>,
     attempt_count: u32,
     request_time: Instant,
+}
+
+impl Transfer {
+    fn build_request(&self, sequence: u8, radio: &Radio) -> Request {
+        let (offset, max_length) = (self.content.len() as u16, radio.get_max_content_bytes(true));
+        Request { sequence, object: self.object, offset, max_length }
+    }
 }
 
 /// One device's end of the channel.
@@ -117,8 +134,9 @@ pub struct Channel {
 
 impl Channel {
     /// Starts the channel.
-    pub fn new(store: Store, environment: Environment, now: Instant) -> Self {
-        let peers = environment.neighbors.iter().map(|neighbor| (*neighbor, Peer::default())).collect();
+    pub fn new(mut store: Store, environment: Environment, now: Instant) -> Self {
+        store.operator_key = Some(environment.operator_key);
+        let peers = environment.neighbors.keys().map(|neighbor| (*neighbor, Peer::default())).collect();
         Self {
             advertised: store.get_holdings(),
             store,
@@ -164,10 +182,20 @@ impl Channel {
     /// Replaces the environment.
     pub fn set_environment(&mut self, environment: Environment) {
         if environment.neighbors != self.environment.neighbors {
-            self.peers = environment.neighbors.iter().map(|neighbor| (*neighbor, Peer::default())).collect();
+            self.peers = environment.neighbors.keys().map(|neighbor| (*neighbor, Peer::default())).collect();
             self.transfer = None;
         }
+        self.store.operator_key = Some(environment.operator_key);
         self.environment = environment;
+    }
+
+    /// Returns the key of the trailer of a reply with `object`, which `neighbor` or else this device sends.
+    fn derive_trailer_key(&self, neighbor: u32, object: Object, is_own_reply: bool) -> Option<Hash> {
+        let Object::Survey { .. } = object else { return None };
+        let (own_key, peer_key) =
+            (&self.store.device.signing_key, self.environment.neighbors.get(&neighbor)?);
+        let responder = if is_own_reply { own_key.verifying_key().to_bytes() } else { *peer_key };
+        derive_survey_key(own_key, peer_key, &responder)
     }
 
     /// Notes that `neighbor` tries to connect its link. It has restarted, perhaps without its releases.
@@ -182,32 +210,64 @@ impl Channel {
 
     /// Handles a frame from `neighbor`.
     pub fn handle_frame(&mut self, now: Instant, neighbor: u32, frame: &[u8]) {
-        let Some((peer, message)) = self.peers.get_mut(&neighbor).zip(Message::from_frame(frame)) else {
+        let Some((peer, (message, trailer))) = self.peers.get_mut(&neighbor).zip(Message::from_frame(frame))
+        else {
             return;
         };
         match message {
             Message::Advertisement { holdings, expects_reply } => {
-                if peer.holdings.replace(holdings) != Some(holdings) {
+                let former = peer.holdings.replace(holdings);
+                if former != Some(holdings) {
                     peer.advertisements = peer.advertisements.map(|(time, _)| (time, 1));
                 }
                 peer.is_reply_due |= expects_reply;
+                // One advertisement may be garbled, or overtaken by the set.
+                if let Some(set) = &mut self.staged_set
+                    && [former, Some(holdings)]
+                        .iter()
+                        .all(|theirs| theirs.is_some_and(|theirs| theirs.staged_set.is_none()))
+                {
+                    set.remove_device(neighbor);
+                }
             }
-            Message::Request(request) => peer.request = Some(request),
-            Message::Data { sequence, is_last, content } if sequence == self.sequence => {
+            Message::Request(request)
+                if trailer.is_empty() || trailer == compute_trailer(None, &request, &message) =>
+            {
+                peer.request = Some((request, !trailer.is_empty()));
+            }
+            Message::Data { sequence, .. }
+                if sequence == self.sequence && self.is_reply_intact(neighbor, &message, trailer) =>
+            {
+                let Message::Data { is_last, content, .. } = message else { return };
                 self.handle_data(now, neighbor, content, is_last);
             }
-            Message::Data { .. } => {}
+            Message::Request(_) | Message::Data { .. } => {}
         }
+    }
+
+    /// Returns whether `neighbor` has sent `message` in reply to the running request. An earlier release sends no `trailer`.
+    fn is_reply_intact(&mut self, neighbor: u32, message: &Message, trailer: &[u8]) -> bool {
+        let Some(transfer) = self.transfer.as_ref().filter(|transfer| transfer.source == neighbor) else {
+            return false;
+        };
+        let request = transfer.build_request(self.sequence, &self.environment.radio);
+        let is_valid = trailer
+            == compute_trailer(self.derive_trailer_key(neighbor, request.object, false), &request, message);
+        let is_survey = matches!(request.object, Object::Survey { .. });
+        self.peers.get_mut(&neighbor).is_some_and(|peer| {
+            peer.sends_trailers |= is_valid;
+            is_valid || (trailer.is_empty() && !peer.sends_trailers && !is_survey)
+        })
     }
 
     fn handle_data(&mut self, now: Instant, neighbor: u32, content: Vec<u8>, is_last: bool) {
         let holdings = self.get_holdings();
-        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.source == neighbor) else {
+        let Some((transfer, peer)) = self.transfer.as_mut().zip(self.peers.get_mut(&neighbor)) else {
             return;
         };
         // Only a device that is out of service can have another manifest than its source for long.
         let Environment { radio, is_in_service, .. } = &self.environment;
-        let min_length = if *is_in_service { radio.get_max_content_bytes() } else { MIN_CONTENT_BYTES };
+        let min_length = if *is_in_service { radio.get_max_content_bytes(true) } else { MIN_CONTENT_BYTES };
         if !is_last && content.len() < min_length.into() {
             return self.end_transfer(now, false);
         }
@@ -220,22 +280,37 @@ impl Channel {
         let content = &transfer.content;
         let result = match transfer.object {
             Object::Block(id, _) => self.store.append_block(id, content),
-            Object::Metadata(_) => (decode_value(content).ok_or(ReleaseError::Damaged(0)))
-                .and_then(|metadata| self.store.merge_metadata(metadata)),
-            Object::StagedSet => (self.staged_set.as_mut().zip(decode_value(content)))
+            Object::Metadata(_) | Object::Survey { .. } => (decode_value(content)
+                .ok_or(ReleaseError::Damaged(0)))
+            .and_then(|metadata| self.store.merge_metadata(metadata)),
+            Object::StagedSet => (self.staged_set.as_mut().zip(StagedSet::from_bytes(content)))
                 .map(|(set, other)| set.merge_set(&other))
                 .ok_or(ReleaseError::Damaged(0)),
         };
-        if let Err(ReleaseError::Io(error)) = result {
-            tracing::warn!(%error, "a release cannot be written");
-        }
-        self.end_transfer(now, self.get_holdings() != holdings);
+        let is_handled = match (result, transfer.object) {
+            (Err(ReleaseError::Io(error)), _) => {
+                tracing::warn!(%error, "a release cannot be written");
+                false
+            }
+            (_, Object::Survey { .. }) => {
+                peer.survey = Survey::Answered;
+                true
+            }
+            (Err(ReleaseError::RevokedKey), Object::Metadata(id)) => {
+                peer.revoked_ids = [Some(id), peer.revoked_ids[0]];
+                true
+            }
+            _ => false,
+        };
+        self.end_transfer(now, is_handled || self.get_holdings() != holdings);
     }
 
     fn end_transfer(&mut self, now: Instant, has_progress: bool) {
-        let source = self.transfer.take().and_then(|transfer| self.peers.get_mut(&transfer.source));
-        if let Some(peer) = source.filter(|_| !has_progress) {
-            (peer.holdings, peer.failure_time) = (None, Some(now));
+        if let Some(transfer) = self.transfer.take().filter(|_| !has_progress)
+            && let Some(peer) = self.peers.get_mut(&transfer.source)
+        {
+            (peer.holdings, peer.failure_time, peer.sends_trailers) = (None, Some(now), false);
+            peer.survey.record_failure();
         }
         self.sequence = self.sequence.wrapping_add(1);
     }
@@ -246,12 +321,32 @@ impl Channel {
         peers.map(|(neighbor, peer)| (*neighbor, peer))
     }
 
+    /// Returns whether the device has yet to hear from `peer` before it may switch.
+    fn is_survey_pending(&self, now: Instant, peer: &Peer) -> bool {
+        let answer_count = self.peers.values().filter(|peer| peer.survey == Survey::Answered).count();
+        self.store.has_pending_release()
+            && peer.survey.is_pending(now, answer_count, self.environment.schedule.period)
+    }
+
+    /// Returns the most urgent object to fetch from `peer`, for a device with `holdings`.
+    fn find_object(&self, now: Instant, holdings: &Holdings, peer: &Peer) -> Option<Object> {
+        if self.is_survey_pending(now, peer) {
+            let decided = holdings.decided.map(|progress| progress.id);
+            return Some(Object::Survey { decided, nonce: self.store.device.nonce });
+        }
+        holdings.list_missing_objects(&peer.holdings?).find(|object| match *object {
+            Object::Metadata(id) => !peer.revoked_ids.contains(&Some(id)),
+            Object::Block(id, _) => self.store.find_release(id).is_some_and(|release| !release.is_refused()),
+            _ => true,
+        })
+    }
+
     /// Returns each peer that has an object to fetch, with the earliest time for that.
     fn list_sources(&self, now: Instant) -> impl Iterator<Item = (Instant, u32, Object)> {
         let (holdings, timeout) = (self.get_holdings(), self.environment.radio.compute_timeout());
         self.peers.iter().filter_map(move |(&neighbor, peer)| {
             let time = peer.failure_time.map_or(now, |time| now.max(time + MAX_ATTEMPT_COUNT * timeout));
-            Some((time, neighbor, holdings.find_missing_object(&peer.holdings?)?))
+            Some((time, neighbor, self.find_object(now, &holdings, peer)?))
         })
     }
 
@@ -260,7 +355,7 @@ impl Channel {
         let theirs = peer.holdings.unwrap_or_default();
         // A peer that has just completed the release must show its own set, or neither would know of a difference.
         let has_other_set = self.advertised.staged_set.is_some_and(|set| theirs.staged_set != Some(set));
-        let is_behind = theirs.find_missing_object(&self.advertised).is_some()
+        let is_behind = theirs.list_missing_objects(&self.advertised).next().is_some()
             || has_other_set
             || (theirs.is_preceded_by(&self.advertised) && !theirs.is_running_decided);
         let Environment { radio, schedule, .. } = &self.environment;
@@ -291,7 +386,7 @@ impl Channel {
         self.advertised = holdings;
     }
 
-    fn poll_advertisement(&mut self, now: Instant) -> Option<(u32, Message)> {
+    fn poll_advertisement(&mut self, now: Instant) -> Option<(u32, Vec<u8>)> {
         let is_due = |peer: &Peer| self.find_advertisement_time(now, peer).is_some_and(|time| time <= now);
         let (neighbor, expects_reply) =
             self.peers.iter().find(|(_, peer)| is_due(peer)).map(|(neighbor, _)| (*neighbor, true))?;
@@ -299,10 +394,10 @@ impl Channel {
         peer.advertisements =
             Some((now, peer.advertisements.map_or(1, |(_, count)| count.saturating_add(1))));
         peer.is_reply_due = false;
-        Some((neighbor, Message::Advertisement { holdings: self.advertised, expects_reply }))
+        Some((neighbor, Message::Advertisement { holdings: self.advertised, expects_reply }.to_frame()))
     }
 
-    fn poll_request(&mut self, now: Instant) -> Option<(u32, Message)> {
+    fn poll_request(&mut self, now: Instant) -> Option<(u32, Vec<u8>)> {
         if self.transfer.is_none() {
             let sources = self.list_sources(now).filter(|(time, ..)| *time <= now);
             let (_, source, object) = sources.min_by_key(|(_, source, _)| self.peers[source].request_cost)?;
@@ -313,22 +408,21 @@ impl Channel {
         transfer.attempt_count += 1;
         let timeout = transfer.attempt_count * self.environment.radio.compute_timeout();
         transfer.request_time = now + timeout;
-        self.peers.get_mut(&transfer.source)?.request_cost += timeout;
-        let (offset, max_length) =
-            (transfer.content.len() as u16, self.environment.radio.get_max_content_bytes());
+        let peer = self.peers.get_mut(&transfer.source)?;
+        peer.request_cost += timeout;
+        if let Object::Survey { .. } = transfer.object {
+            peer.survey.record_request(now);
+        }
+        let request = transfer.build_request(self.sequence, &self.environment.radio);
+        let message = Message::Request(request);
         Some((
             transfer.source,
-            Message::Request(Request {
-                sequence: self.sequence,
-                object: transfer.object,
-                offset,
-                max_length,
-            }),
+            [&message.to_frame()[..], &compute_trailer(None, &request, &message)].concat(),
         ))
     }
 
     /// Returns the reply to `request`. Its content is empty if the store lacks the object.
-    fn build_data(&self, request: &Request) -> Message {
+    fn build_data(&self, request: &Request, has_trailer: bool) -> Message {
         let object = match request.object {
             Object::Metadata(id) => {
                 self.store.find_release(id).map(|release| encode_value(&release.metadata))
@@ -336,28 +430,39 @@ impl Channel {
             Object::Block(id, index) => (self.store.find_release(id))
                 .filter(|release| index < release.stored_block_count)
                 .and_then(|release| release.read_block(index).ok()),
-            Object::StagedSet => self.staged_set.as_ref().map(encode_value),
+            Object::StagedSet => self.staged_set.as_ref().map(StagedSet::to_bytes),
+            Object::Survey { decided, .. } => (self.store.find_decided_release())
+                .filter(|release| Some(release.id) > decided)
+                .map(|release| encode_value(&release.metadata)),
         };
-        let length = request.max_length.min(self.environment.radio.get_max_content_bytes());
+        let length = request.max_length.min(self.environment.radio.get_max_content_bytes(has_trailer));
         let mut rest = object.into_iter().flatten().skip(request.offset.into());
         let content = rest.by_ref().take(length.into()).collect();
         Message::Data { sequence: request.sequence, is_last: rest.next().is_none(), content }
     }
 
     /// Returns the next neighbor's reply, and its share of the airtime.
-    fn poll_reply(&mut self) -> Option<(u32, Message, f64)> {
+    fn poll_reply(&mut self) -> Option<(u32, Vec<u8>, f64)> {
         let is_waiting = |(_, peer): &(u32, &Peer)| peer.is_reply_due || peer.request.is_some();
         let (neighbor, _) = self.list_peers_after(self.last_served).find(is_waiting)?;
         self.last_served = neighbor;
         let peer = self.peers.get_mut(&neighbor)?;
         if std::mem::take(&mut peer.is_reply_due) {
             let message = Message::Advertisement { holdings: self.advertised, expects_reply: false };
-            return Some((neighbor, message, URGENT_AIRTIME_SHARE));
+            return Some((neighbor, message.to_frame(), URGENT_AIRTIME_SHARE));
         }
-        let request = peer.request.take()?;
+        let (request, has_trailer) = peer.request.take()?;
         let is_staging = matches!(request.object, Object::Block(id, _) if self.advertised.decided.is_none_or(|decided| decided.id != id));
-        let message = self.build_data(&request);
-        Some((neighbor, message, if is_staging { STAGING_AIRTIME_SHARE } else { URGENT_AIRTIME_SHARE }))
+        let message = self.build_data(&request, has_trailer);
+        let mut frame = message.to_frame();
+        if has_trailer {
+            frame.extend(compute_trailer(
+                self.derive_trailer_key(neighbor, request.object, true),
+                &request,
+                &message,
+            ));
+        }
+        Some((neighbor, frame, if is_staging { STAGING_AIRTIME_SHARE } else { URGENT_AIRTIME_SHARE }))
     }
 
     /// Returns the next frame and its recipient. Call it until it returns `None`.
@@ -372,10 +477,9 @@ impl Channel {
             self.end_transfer(now, false);
         }
         let own = self.poll_advertisement(now).or_else(|| self.poll_request(now));
-        let (neighbor, message, share) = own
-            .map(|(neighbor, message)| (neighbor, message, URGENT_AIRTIME_SHARE))
+        let (neighbor, frame, share) = own
+            .map(|(neighbor, frame)| (neighbor, frame, URGENT_AIRTIME_SHARE))
             .or_else(|| self.poll_reply())?;
-        let frame = message.to_frame();
         self.next_send_time = now + self.environment.radio.compute_frame_interval(frame.len(), share);
         Some((neighbor, frame))
     }
@@ -408,6 +512,7 @@ impl Channel {
             .filter_map(|peer| peer.holdings)
             .any(|theirs| holdings.is_preceded_by(&theirs));
         self.store.find_successor().is_some()
+            && !self.peers.values().any(|peer| self.is_survey_pending(now, peer))
             && match self.environment.schedule.locate_phase(now).0 {
                 Phase::Switch => true,
                 Phase::Follow => is_preceded,

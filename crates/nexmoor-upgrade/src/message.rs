@@ -1,10 +1,10 @@
-//! The channel's frames. Each is [`MAGIC`] and one [`Message`].
+//! The channel's frames. Each is [`MAGIC`], one [`Message`], and possibly a [trailer](crate::trailer).
 
 use serde::{Deserialize, Serialize};
 
 use crate::ReleaseId;
 use crate::activation::VoteSummary;
-use crate::signed::{decode_value, encode_value};
+use crate::signed::encode_value;
 use crate::staged_set::SetSummary;
 
 /// No link version may start a frame with the first of these bytes.
@@ -42,11 +42,16 @@ pub(crate) enum Object {
     Metadata(ReleaseId),
     Block(ReleaseId, u32),
     StagedSet,
+    /// The metadata of the decided release if that is higher than `decided`, and otherwise no bytes.
+    Survey {
+        decided: Option<ReleaseId>,
+        nonce: [u8; 8],
+    },
 }
 
 impl Holdings {
-    /// Returns the most urgent object that `source` has and this device lacks.
-    pub fn find_missing_object(&self, source: &Self) -> Option<Object> {
+    /// Returns the objects that `source` has and this device lacks, the most urgent first.
+    pub fn list_missing_objects(&self, source: &Self) -> impl Iterator<Item = Object> + use<> {
         let get_id = |progress: Option<Progress>| progress.map(|progress| progress.id);
         let find_block = |own: Option<Progress>| {
             let (own, offers) = (own?, [source.decided, source.staged]);
@@ -61,11 +66,14 @@ impl Holdings {
         let decided = get_id(source.decided).filter(|id| Some(*id) > get_id(self.decided));
         let staged = get_id(source.staged)
             .filter(|id| has_further_votes || Some(*id) > get_id(self.staged).max(get_id(self.decided)));
-        (decided.map(Object::Metadata))
-            .or(find_block(self.decided))
-            .or(staged.map(Object::Metadata))
-            .or(find_block(self.staged))
-            .or((has_same_staged && has_further_devices).then_some(Object::StagedSet))
+        let objects = [
+            decided.map(Object::Metadata),
+            find_block(self.decided),
+            staged.map(Object::Metadata),
+            find_block(self.staged),
+            (has_same_staged && has_further_devices).then_some(Object::StagedSet),
+        ];
+        objects.into_iter().flatten()
     }
 
     /// Returns whether `source` runs the release that this device knows to be decided.
@@ -105,7 +113,8 @@ impl Message {
         [&MAGIC[..], &encode_value(self)].concat()
     }
 
-    pub fn from_frame(frame: &[u8]) -> Option<Self> {
-        decode_value(frame.strip_prefix(MAGIC)?)
+    /// Returns the message of `frame`, and its trailer, which may be empty.
+    pub fn from_frame(frame: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(frame.strip_prefix(MAGIC)?).ok()
     }
 }

@@ -14,6 +14,7 @@ use flate2::write::DeflateEncoder;
 use serde::{Deserialize, Serialize};
 
 use crate::Target;
+use crate::launch::MAX_START_COUNT;
 use crate::signed::{Hash, PublicKey, Signature, compute_digest, decode_value, encode_value};
 
 /// The largest release file.
@@ -55,6 +56,12 @@ pub enum ReleaseError {
         "the activation is not signed by the operator key that the release names; after a rotation, sign the release again"
     )]
     BadActivation,
+    #[error(
+        "the release names an operator key that has been rotated out; sign and stage its executables again, or install one of them"
+    )]
+    RevokedKey,
+    #[error("the release's executable has exited at each of its first {MAX_START_COUNT} starts")]
+    FailedStarts,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -74,7 +81,18 @@ impl fmt::Display for ReleaseId {
     }
 }
 
+/// An operator key, and the number of rotations before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct OperatorKey {
+    pub public_key: PublicKey,
+    pub generation: u32,
+}
+
 /// The payload holds the compressed executables in the order of these entries.
+///
+/// After a rotation, a last entry for [`Target::NONE`] has no bytes, and its `hash` starts with [`OperatorKey::generation`].
+/// Earlier releases relay that like an entry for any other target.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ExecutableEntry {
     pub target: Target,
@@ -101,6 +119,15 @@ impl Header {
         ReleaseId { number: self.number, digest_prefix: std::array::from_fn(|index| digest[index]) }
     }
 
+    /// Returns whether `current` has replaced the key that may activate this release. Any other key follows a rotation that
+    /// this device has missed.
+    pub fn is_revoked(&self, current: OperatorKey) -> bool {
+        let entry = self.executables.iter().find(|entry| entry.target == Target::NONE);
+        let generation =
+            entry.map_or(0, |entry| u32::from_le_bytes(std::array::from_fn(|index| entry.hash[index])));
+        self.operator_key != current.public_key && current.generation >= generation.max(1)
+    }
+
     fn get_payload_byte_count(&self) -> u64 {
         self.executables.iter().map(|entry| entry.compressed_byte_count).sum()
     }
@@ -125,7 +152,9 @@ impl Header {
             }
             offset += entry.compressed_byte_count;
         }
-        let targets = Vec::from_iter(self.executables.iter().map(|entry| entry.target.to_string()));
+        let targets =
+            self.executables.iter().map(|entry| entry.target).filter(|target| *target != Target::NONE);
+        let targets = Vec::from_iter(targets.map(|target| target.to_string()));
         Err(ReleaseError::WrongTarget { device_target, targets: targets.join(" and ") })
     }
 }
@@ -164,7 +193,7 @@ pub fn read_release_id(mut file: &[u8]) -> Result<ReleaseId, ReleaseError> {
 /// Returns the id and the file of release `number` with the executables at `paths`, which `operator_key` may activate.
 pub fn build_release(
     recovery_key: &SigningKey,
-    operator_key: PublicKey,
+    OperatorKey { public_key: operator_key, generation }: OperatorKey,
     number: u32,
     paths: &[PathBuf],
 ) -> Result<(ReleaseId, Vec<u8>), ReleaseError> {
@@ -187,6 +216,11 @@ pub fn build_release(
             compressed_byte_count,
             hash: blake3::hash(&content).into(),
         });
+    }
+    if generation > 0 {
+        let mut hash = Hash::default();
+        hash[..size_of::<u32>()].copy_from_slice(&generation.to_le_bytes());
+        executables.push(ExecutableEntry { target: Target::NONE, compressed_byte_count: 0, hash });
     }
     let (mut blocks, mut next_hash) = (Vec::new(), Hash::default());
     for chunk in payload.chunks(BLOCK_BYTES - HASH_BYTES).rev() {

@@ -1,25 +1,24 @@
 //! The releases in a device's data directory.
 //!
-//! Invariant: the store holds at most three. They are the one that `current` links to, the highest decided one, and the
-//! highest undecided one above that, which is called staged. `current` only ever moves to a decided release that has passed
-//! its check on this device.
+//! Invariant: the store holds the running release, the highest decided one, the highest undecided one above that, which is
+//! called staged, and during a [probation](crate::launch) the previous one. `current` only ever moves to a decided release that
+//! has passed its check on this device. No activation by a rotated-out operator key enters the store or gets a vote.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use ed25519_dalek::SigningKey;
 use tracing::{info, warn};
 
+use crate::launch::{self, CURRENT_NAME, RELEASES_NAME};
 use crate::message::{Holdings, Progress};
-use crate::release::SignedHeader;
+use crate::release::{Header, SignedHeader};
 use crate::signed::{Hash, PublicKey};
-use crate::stored_release::{EXECUTABLE_NAME, Metadata, StoredRelease, remove_temporary_files};
-use crate::{ReleaseError, ReleaseId, SignedActivation, Target};
-
-const RELEASES_NAME: &str = "releases";
-const CURRENT_NAME: &str = "current";
+use crate::stored_release::{
+    EXECUTABLE_NAME, Metadata, SpaceCheck, StoredRelease, compute_file_hash, remove_temporary_files,
+};
+use crate::{OperatorKey, ReleaseError, ReleaseId, SignedActivation, Target};
 
 /// Runs the executable at a path on this device's files, and returns the cause if it could not replace the running one.
 type ExecutableCheck = Box<dyn Fn(&Path) -> Result<(), String> + Send>;
@@ -34,6 +33,10 @@ pub struct Device {
     pub target: Option<Target>,
     /// The check of a release's executable.
     pub check_executable: ExecutableCheck,
+    /// Fails if a write of this many bytes would take the space that the device's other files need.
+    pub check_space: Box<SpaceCheck>,
+    /// Random bytes that no earlier start has drawn.
+    pub nonce: [u8; 8],
 }
 
 /// One release on a device.
@@ -71,37 +74,42 @@ pub struct StoreStatus {
 /// The releases of one device.
 pub struct Store {
     directory: PathBuf,
-    device: Device,
+    own_path: PathBuf,
+    pub(crate) device: Device,
+    /// The key of the running manifest. Until the channel has set it, no key is accepted.
+    pub(crate) operator_key: Option<OperatorKey>,
     releases: Vec<StoredRelease>,
     running: Option<ReleaseId>,
+    /// The highest decided release that was refused for its operator key, unless this process runs its executable.
+    revoked: Option<ReleaseStatus>,
 }
 
-/// Returns the verified executable that has replaced the installed one in `data_directory`, unless that is `own_path`.
-pub fn find_current_executable(
-    data_directory: &Path,
-    recovery_key: &PublicKey,
-    own_path: &Path,
-) -> Result<Option<PathBuf>, ReleaseError> {
-    let directory = match fs::canonicalize(data_directory.join(RELEASES_NAME).join(CURRENT_NAME)) {
-        Ok(directory) if directory.join(EXECUTABLE_NAME) != own_path => directory,
-        _ => return Ok(None),
-    };
-    let release = StoredRelease::open_directory(directory, recovery_key)?;
-    release.extract_executable(Target::read_executable(own_path)?).map(Some)
-}
-
-fn report_release(release: &StoredRelease) -> ReleaseStatus {
-    let activation = release.metadata.activation.as_ref();
+fn report_metadata(Metadata { signed_header, activation }: &Metadata) -> ReleaseStatus {
+    let (header, activation) = (&signed_header.header, activation.as_ref());
     ReleaseStatus {
-        id: release.id,
-        digest: release.get_header().compute_digest(),
-        stored_block_count: release.stored_block_count,
-        block_count: release.get_header().get_block_count(),
-        is_ready: release.is_ready(),
-        refusal: release.check_result.clone().and_then(Result::err),
+        id: header.compute_id(),
+        digest: header.compute_digest(),
+        stored_block_count: 0,
+        block_count: header.get_block_count(),
+        is_ready: false,
+        refusal: None,
         activation_revision: activation.map_or(0, |signed| signed.activation.revision),
         vote_count: activation.map_or(0, |signed| signed.votes.len() as u32),
     }
+}
+
+fn report_release(release: &StoredRelease) -> ReleaseStatus {
+    ReleaseStatus {
+        stored_block_count: release.stored_block_count,
+        is_ready: release.is_ready(),
+        refusal: release.check_result.clone().and_then(Result::err),
+        ..report_metadata(&release.metadata)
+    }
+}
+
+fn refuse_release(release: &mut StoredRelease, error: &ReleaseError) {
+    warn!(release = %release.id, %error, "a release is refused");
+    release.check_result = Some(Err(error.to_string()));
 }
 
 impl Device {
@@ -110,17 +118,38 @@ impl Device {
     }
 
     fn check_release(&self, release: &StoredRelease) -> Result<(), ReleaseError> {
-        (self.check_executable)(&release.extract_executable(self.get_target()?)?)
+        (self.check_executable)(&release.extract_executable(self.get_target()?, &self.check_space)?)
             .map_err(ReleaseError::FailedCheck)
+    }
+
+    /// Takes the missing blocks of `release` from `file`, and checks it.
+    fn import_release(
+        &self,
+        release: &mut StoredRelease,
+        file: &mut (impl Read + Seek),
+    ) -> Result<(), ReleaseError> {
+        if !release.is_complete() {
+            (self.check_space)(release.count_missing_bytes())?;
+        }
+        release.import_blocks(file)?;
+        self.check_release(release)
     }
 }
 
 impl Store {
     /// Opens the releases in `data_directory`, whose lock the caller holds. `own_path` is the running executable.
-    /// It deletes what is damaged or superseded, since the neighbors have it.
+    /// It deletes what is damaged or superseded, since the neighbors have it, and leaves what it cannot read for now.
     pub fn open(data_directory: &Path, device: Device, own_path: &Path) -> Self {
         let directory = data_directory.join(RELEASES_NAME);
-        let mut store = Self { directory, device, releases: Vec::new(), running: None };
+        let mut store = Self {
+            directory,
+            own_path: own_path.into(),
+            device,
+            operator_key: None,
+            releases: Vec::new(),
+            running: None,
+            revoked: None,
+        };
         remove_temporary_files(&store.directory);
         for entry in fs::read_dir(&store.directory).into_iter().flatten().flatten() {
             let path = entry.path();
@@ -128,6 +157,9 @@ impl Store {
                 remove_temporary_files(&path);
                 match StoredRelease::open_directory(path.clone(), &store.device.recovery_key) {
                     Ok(release) => store.releases.push(release),
+                    Err(ReleaseError::Io(error)) if error.kind() != io::ErrorKind::NotFound => {
+                        warn!(%error, path = %path.display(), "a stored release cannot be read");
+                    }
                     Err(error) => {
                         warn!(%error, path = %path.display(), "a stored release is damaged");
                         let _ = fs::remove_dir_all(path);
@@ -139,8 +171,39 @@ impl Store {
             fs::canonicalize(release.directory.join(EXECUTABLE_NAME)).is_ok_and(|path| path == own_path)
         };
         store.running = store.releases.iter().find(is_running).map(|release| release.id);
+        if let Some(index) =
+            store.releases.iter().position(|release| release.directory.ends_with(CURRENT_NAME))
+        {
+            let mut copy = store.releases.remove(index);
+            if let Err(error) = launch::restore_current_link(&store.directory, &mut copy) {
+                warn!(%error, "the link to the current release cannot be restored");
+            }
+            store.releases.retain(|release| release.id != copy.id);
+            store.releases.push(copy);
+        }
+        for release in &mut store.releases {
+            if Some(release.id) != store.running && launch::is_passed_over(&release.directory) {
+                refuse_release(release, &ReleaseError::FailedStarts);
+            }
+        }
         store.remove_superseded_releases();
         store
+    }
+
+    fn is_revoked(&self, header: &Header) -> bool {
+        self.operator_key.is_none_or(|key| header.is_revoked(key))
+    }
+
+    /// Returns the running release, if it is on probation.
+    fn find_unproven_release(&self) -> Option<&StoredRelease> {
+        self.find_release(self.running?).filter(|release| launch::is_on_probation(&release.directory))
+    }
+
+    /// Records that the running release works on this device, so that no later start returns to an earlier executable.
+    pub fn end_probation(&mut self) -> io::Result<()> {
+        self.find_unproven_release().map_or(Ok(()), |release| launch::end_probation(&release.directory))?;
+        self.remove_superseded_releases();
+        Ok(())
     }
 
     pub(crate) fn find_release(&self, id: ReleaseId) -> Option<&StoredRelease> {
@@ -151,7 +214,7 @@ impl Store {
         self.releases.iter().position(|release| release.id == id)
     }
 
-    fn find_decided_release(&self) -> Option<&StoredRelease> {
+    pub(crate) fn find_decided_release(&self) -> Option<&StoredRelease> {
         self.releases.iter().filter(|release| release.metadata.is_decided()).max_by_key(|release| release.id)
     }
 
@@ -159,9 +222,20 @@ impl Store {
         self.releases.iter().max_by_key(|release| release.id).filter(|release| !release.metadata.is_decided())
     }
 
-    /// Returns the decided release, if it is ready and this process does not run it.
+    /// Returns whether a release is stored to which the device may yet switch.
+    pub(crate) fn has_pending_release(&self) -> bool {
+        self.releases.iter().any(|release| Some(release.id) > self.running)
+    }
+
+    /// Returns the decided release, if it is ready and this process does not run it. One that was accepted before a rotation
+    /// is outdated by a higher one of a former key.
     pub(crate) fn find_successor(&self) -> Option<&StoredRelease> {
-        self.find_decided_release().filter(|release| release.is_ready() && Some(release.id) != self.running)
+        let is_outdated = |release: &StoredRelease| {
+            self.revoked.as_ref().is_some_and(|revoked| revoked.id > release.id)
+                && self.is_revoked(release.get_header())
+        };
+        self.find_decided_release()
+            .filter(|release| release.is_ready() && Some(release.id) != self.running && !is_outdated(release))
     }
 
     /// Returns the release that makes the one with `metadata` obsolete.
@@ -174,19 +248,42 @@ impl Store {
     fn remove_superseded_releases(&mut self) {
         let [decided, staged] = [self.find_decided_release(), self.find_staged_release()]
             .map(|release| release.map(|release| release.id));
-        let retained = [self.running, decided, staged];
-        for release in self.releases.extract_if(.., |release| !retained.contains(&Some(release.id))) {
+        let earlier = self
+            .releases
+            .iter()
+            .filter(|release| Some(release.id) < self.running && release.metadata.is_decided());
+        let previous =
+            earlier.map(|release| release.id).max().filter(|_| self.find_unproven_release().is_some());
+        let retained = [previous, self.running, decided, staged];
+        self.remove_releases(|release| !retained.contains(&Some(release.id)));
+    }
+
+    fn remove_releases(&mut self, is_removed: impl Fn(&StoredRelease) -> bool) {
+        for release in self.releases.extract_if(.., |release| is_removed(release)) {
             let _ = fs::remove_dir_all(&release.directory);
         }
     }
 
     /// Returns what the store holds.
     pub fn get_status(&self) -> StoreStatus {
-        let decided = self.find_decided_release().filter(|release| Some(release.id) != self.running);
+        let decided = self.find_decided_release();
+        let is_outdated = |revoked: &ReleaseStatus| {
+            decided.is_some_and(|release| release.id > revoked.id || !self.is_revoked(release.get_header()))
+        };
+        let report_staged = |release: &StoredRelease| match self.is_revoked(release.get_header())
+            && self.operator_key.is_some()
+        {
+            true => ReleaseStatus {
+                refusal: Some(ReleaseError::RevokedKey.to_string()),
+                ..report_release(release)
+            },
+            false => report_release(release),
+        };
         StoreStatus {
             running: self.running,
-            decided: decided.map(report_release),
-            staged: self.find_staged_release().map(report_release),
+            decided: (self.revoked.clone().filter(|revoked| !is_outdated(revoked)))
+                .or(decided.filter(|release| Some(release.id) != self.running).map(report_release)),
+            staged: self.find_staged_release().map(report_staged),
         }
     }
 
@@ -210,12 +307,18 @@ impl Store {
         if let Some(held) = self.find_superseding_id(&metadata) {
             return Err(ReleaseError::Superseded { offered, held });
         }
+        if self.is_revoked(&metadata.signed_header.header) {
+            self.record_revoked_release(&metadata);
+            return Err(ReleaseError::RevokedKey);
+        }
         match (self.find_index(offered), metadata.activation.clone()) {
             (Some(index), Some(other)) => self.update_activation(index, |activation| {
                 activation.get_or_insert_with(|| other.clone()).merge_activation(other);
             })?,
             (Some(_), None) => {}
             (None, _) => {
+                // A release that is canceled for its size may have left no space for this one's metadata.
+                self.remove_releases(|release| release.id < offered && !release.metadata.is_decided());
                 self.releases
                     .push(StoredRelease::create_directory(self.get_release_path(offered), metadata)?);
                 info!(release = %offered, "fetching a release");
@@ -225,42 +328,70 @@ impl Store {
         Ok(())
     }
 
+    fn record_revoked_release(&mut self, metadata: &Metadata) {
+        let status = ReleaseStatus {
+            refusal: Some(ReleaseError::RevokedKey.to_string()),
+            ..report_metadata(metadata)
+        };
+        let known_id = self
+            .revoked
+            .as_ref()
+            .map(|revoked| revoked.id)
+            .max(self.find_decided_release().map(|release| release.id));
+        if metadata.is_decided() && Some(status.id) > known_id {
+            let own_hash = File::open(&self.own_path).and_then(|file| compute_file_hash(&file)).ok();
+            let is_running =
+                metadata.signed_header.header.executables.iter().any(|entry| Some(entry.hash) == own_hash);
+            self.revoked = (!is_running).then_some(status);
+        }
+    }
+
     fn get_release_path(&self, id: ReleaseId) -> PathBuf {
         self.directory.join(id.to_string())
     }
 
     /// Applies `change` to the activation of `releases[index]`, and adds this device's vote if that release is ready.
+    /// If the result cannot be written, the device still passes it on, and refuses the release.
     fn update_activation(
         &mut self,
         index: usize,
         change: impl FnOnce(&mut Option<SignedActivation>),
     ) -> Result<(), ReleaseError> {
+        let can_vote = self.releases[index].is_ready() && !self.is_revoked(self.releases[index].get_header());
         let release = &mut self.releases[index];
-        let mut metadata = release.metadata.clone();
-        change(&mut metadata.activation);
-        if let Some(activation) = metadata.activation.as_mut().filter(|_| release.is_ready()) {
+        let former = release.metadata.clone();
+        change(&mut release.metadata.activation);
+        if let Some(activation) = release.metadata.activation.as_mut().filter(|_| can_vote) {
             activation.add_vote(&self.device.signing_key);
         }
-        if metadata == release.metadata {
-            return Ok(());
-        }
-        let is_newly_decided = metadata.is_decided() && !release.metadata.is_decided();
-        release.write_metadata(metadata)?;
-        if is_newly_decided {
+        if release.metadata.is_decided() && !former.is_decided() {
             info!(release = %release.id, "the activation of a release is decided");
             // The manifest may have changed since the first check.
             release.check_result = None;
         }
-        Ok(())
+        release.is_metadata_durable &= release.metadata == former;
+        release.write_metadata().inspect_err(|error| refuse_release(release, error))
     }
 
     pub(crate) fn append_block(&mut self, id: ReleaseId, block: &[u8]) -> Result<(), ReleaseError> {
         let index = self.find_index(id).ok_or(ReleaseError::NotStaged)?;
-        self.releases[index].append_block(block)
+        let result = self.releases[index].append_block(block);
+        if let Err(error @ ReleaseError::Io(_)) = &result {
+            refuse_release(&mut self.releases[index], error);
+        }
+        result
     }
 
     /// Checks each complete release that has no result yet, and votes for it. A check can take seconds.
+    /// An incomplete release is refused if its missing blocks do not fit.
     pub fn check_releases(&mut self) {
+        for release in
+            self.releases.iter_mut().filter(|release| !release.is_complete() && !release.is_refused())
+        {
+            if let Err(error) = (self.device.check_space)(release.count_missing_bytes()) {
+                refuse_release(release, &error.into());
+            }
+        }
         while let Some(index) = self.releases.iter().position(|release| {
             release.is_complete() && release.check_result.is_none() && Some(release.id) != self.running
         }) {
@@ -268,10 +399,7 @@ impl Store {
             self.releases[index].check_result = Some(Ok(()));
             match result.and_then(|()| self.update_activation(index, |_| ())) {
                 Ok(()) => info!(release = %id, "a release has passed its check"),
-                Err(error) => {
-                    warn!(release = %id, %error, "a release is refused");
-                    self.releases[index].check_result = Some(Err(error.to_string()));
-                }
+                Err(error) => refuse_release(&mut self.releases[index], &error),
             }
         }
         self.remove_superseded_releases();
@@ -290,16 +418,20 @@ impl Store {
         metadata.check_signatures(&self.device.recovery_key)?;
         metadata.signed_header.header.find_executable(self.device.get_target()?)?;
         let offered = metadata.signed_header.header.compute_id();
-        if let Some(index) = self.find_index(offered) {
-            self.releases[index].import_blocks(file)?;
-            self.device.check_release(&self.releases[index])?;
+        let index = self.find_index(offered);
+        if self.is_revoked(&metadata.signed_header.header)
+            && index.is_none_or(|index| !self.releases[index].metadata.is_decided())
+        {
+            return Err(ReleaseError::RevokedKey);
+        } else if let Some(index) = index {
+            self.device.import_release(&mut self.releases[index], file)?;
         } else if let Some(held) = self.find_superseding_id(&metadata) {
             return Err(ReleaseError::Superseded { offered, held });
         } else {
             // The directory is valid only with its metadata, so an interruption leaves no unchecked release.
-            let mut release = StoredRelease::open_blocks(self.get_release_path(offered), metadata.clone())?;
-            let result = release.import_blocks(file).and_then(|()| self.device.check_release(&release));
-            let result = result.and_then(|()| release.write_metadata(metadata));
+            let mut release = StoredRelease::open_blocks(self.get_release_path(offered), metadata)?;
+            let result =
+                self.device.import_release(&mut release, file).and_then(|()| release.write_metadata());
             result.inspect_err(|_| drop(fs::remove_dir_all(&release.directory)))?;
             self.releases.push(release);
         }
@@ -319,14 +451,13 @@ impl Store {
     }
 
     /// Durably makes the decided release the one that every later start runs, and returns its executable.
-    pub fn commit_successor(&self) -> io::Result<PathBuf> {
-        let release = self.find_successor().ok_or(io::ErrorKind::NotFound)?;
-        let link = tempfile::Builder::new()
-            .make_in(&self.directory, |link| symlink(release.id.to_string(), link))?;
-        link.persist(self.directory.join(CURRENT_NAME))?;
-        for directory in self.directory.ancestors().take(2) {
-            File::open(directory)?.sync_all()?;
-        }
-        Ok(release.directory.join(EXECUTABLE_NAME))
+    /// If that fails, the release is refused.
+    pub fn commit_successor(&mut self) -> Option<PathBuf> {
+        let index = self.find_index(self.find_successor()?.id)?;
+        let release = &mut self.releases[index];
+        let result = launch::start_probation(&release.directory)
+            .and_then(|()| launch::write_current_link(&self.directory, release.id));
+        result.map_err(|error| refuse_release(release, &error.into())).ok()?;
+        Some(release.directory.join(EXECUTABLE_NAME))
     }
 }

@@ -16,10 +16,14 @@ use crate::signed::{Hash, PublicKey, decode_value, encode_value};
 use crate::{ReleaseError, ReleaseId, SignedActivation, Target};
 
 pub(crate) const EXECUTABLE_NAME: &str = "executable";
+const EXECUTABLE_MODE: u32 = 0o700;
 const METADATA_NAME: &str = "metadata";
 const BLOCKS_NAME: &str = "blocks";
 /// The start of the names that `tempfile` gives.
 const TEMPORARY_PREFIX: &[u8] = b".tmp";
+
+/// Fails if a write of this many bytes would take the space that the device's other files need.
+pub(crate) type SpaceCheck = dyn Fn(u64) -> io::Result<()> + Send;
 
 /// Everything about a release but its blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +49,8 @@ pub(crate) struct StoredRelease {
     pub directory: PathBuf,
     pub id: ReleaseId,
     pub metadata: Metadata,
+    /// False after a failed write, when only the memory holds `metadata`.
+    pub is_metadata_durable: bool,
     pub stored_block_count: u32,
     /// Whether the executable runs on this device, or the cause if not. It is `None` until that has been checked.
     pub check_result: Option<Result<(), String>>,
@@ -65,6 +71,11 @@ fn replace_file(
     Ok(File::open(directory)?.sync_all()?)
 }
 
+/// Makes the entries of `directory`, and its own entry in its parent, durable.
+pub(crate) fn sync_directories(directory: &Path) -> io::Result<()> {
+    directory.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
+}
+
 /// Removes the files that an interrupted replacement has left in `directory`.
 pub(crate) fn remove_temporary_files(directory: &Path) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
@@ -74,15 +85,15 @@ pub(crate) fn remove_temporary_files(directory: &Path) {
     }
 }
 
-fn compute_file_hash(file: &File) -> io::Result<Hash> {
+pub(crate) fn compute_file_hash(file: &File) -> io::Result<Hash> {
     Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
 }
 
 impl StoredRelease {
     /// Creates `directory` for the release with the verified `metadata`.
     pub fn create_directory(directory: PathBuf, metadata: Metadata) -> Result<Self, ReleaseError> {
-        let mut release = Self::open_blocks(directory, metadata.clone())?;
-        release.write_metadata(metadata)?;
+        let mut release = Self::open_blocks(directory, metadata)?;
+        release.write_metadata()?;
         Ok(release)
     }
 
@@ -90,7 +101,7 @@ impl StoredRelease {
         let metadata: Metadata =
             decode_value(&fs::read(directory.join(METADATA_NAME))?).ok_or(ReleaseError::Damaged(0))?;
         metadata.check_signatures(recovery_key)?;
-        Self::open_blocks(directory, metadata)
+        Ok(Self { is_metadata_durable: true, ..Self::open_blocks(directory, metadata)? })
     }
 
     /// Opens or creates the blocks in `directory`, without writing `metadata`.
@@ -106,6 +117,7 @@ impl StoredRelease {
             directory,
             id,
             metadata,
+            is_metadata_durable: false,
             stored_block_count: 0,
             check_result: None,
             blocks,
@@ -131,9 +143,24 @@ impl StoredRelease {
         self.check_result == Some(Ok(()))
     }
 
-    pub fn write_metadata(&mut self, metadata: Metadata) -> Result<(), ReleaseError> {
-        replace_file(&self.directory, METADATA_NAME, |file| Ok(file.write_all(&encode_value(&metadata))?))?;
-        self.metadata = metadata;
+    pub fn is_refused(&self) -> bool {
+        matches!(self.check_result, Some(Err(_)))
+    }
+
+    /// Returns an upper bound on the bytes of the blocks that are still missing.
+    pub fn count_missing_bytes(&self) -> u64 {
+        u64::from(self.get_header().get_block_count() - self.stored_block_count) * BLOCK_BYTES as u64
+    }
+
+    /// Makes `metadata`, and the directories above it, durable.
+    pub fn write_metadata(&mut self) -> Result<(), ReleaseError> {
+        if !self.is_metadata_durable {
+            replace_file(&self.directory, METADATA_NAME, |file| {
+                Ok(file.write_all(&encode_value(&self.metadata))?)
+            })?;
+            self.directory.parent().map_or(Ok(()), sync_directories)?;
+            self.is_metadata_durable = true;
+        }
         Ok(())
     }
 
@@ -173,10 +200,18 @@ impl StoredRelease {
     }
 
     /// Returns the path of the verified executable for `target`. It extracts that file if it is absent or damaged.
-    pub fn extract_executable(&self, target: Target) -> Result<PathBuf, ReleaseError> {
+    pub fn extract_executable(
+        &self,
+        target: Target,
+        check_space: &SpaceCheck,
+    ) -> Result<PathBuf, ReleaseError> {
         let ((start, entry), path) =
             (self.get_header().find_executable(target)?, self.directory.join(EXECUTABLE_NAME));
         if File::open(&path).and_then(|file| compute_file_hash(&file)).is_ok_and(|hash| hash == entry.hash) {
+            // A restored copy may lack the mode.
+            if fs::metadata(&path)?.permissions().mode() & 0o100 == 0 {
+                fs::set_permissions(&path, Permissions::from_mode(EXECUTABLE_MODE))?;
+            }
             return Ok(path);
         }
         if !self.is_complete() {
@@ -188,12 +223,13 @@ impl StoredRelease {
                 (DeflateDecoder::new(&*file), (BLOCK_BYTES - HASH_BYTES) as u64);
             let (mut offset, end) = (start, start + entry.compressed_byte_count);
             while offset < end {
+                check_space(BLOCK_BYTES as u64)?;
                 let block = self.read_block((offset / payload_bytes) as u32)?;
                 let rest = &block[HASH_BYTES + (offset % payload_bytes) as usize..];
                 offset += io::copy(&mut rest.take(end - offset), &mut decoder)?;
             }
             decoder.finish()?.rewind()?;
-            file.set_permissions(Permissions::from_mode(0o700))?;
+            file.set_permissions(Permissions::from_mode(EXECUTABLE_MODE))?;
             (compute_file_hash(file)? == entry.hash).then_some(()).ok_or(ReleaseError::Damaged(0))
         })?;
         Ok(path)

@@ -20,6 +20,10 @@ pub struct Target {
 }
 
 impl Target {
+    /// The target of no executable.
+    pub(crate) const NONE: Self =
+        Self { machine: elf::abi::EM_NONE, is_64_bit: false, is_little_endian: false };
+
     /// Reads the target of the ELF executable at `path`.
     pub fn read_executable(path: &Path) -> Result<Self, ReleaseError> {
         let convert_error = |cause: String| ReleaseError::InvalidExecutable(path.into(), cause);

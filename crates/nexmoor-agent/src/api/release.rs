@@ -135,7 +135,7 @@ impl From<ReleaseError> for ApiError {
     fn from(error: ReleaseError) -> Self {
         let (status, code) = match error {
             ReleaseError::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
-            ReleaseError::BadSignature | ReleaseError::BadActivation => {
+            ReleaseError::BadSignature | ReleaseError::BadActivation | ReleaseError::RevokedKey => {
                 (StatusCode::FORBIDDEN, "bad_signature")
             }
             ReleaseError::WrongTarget { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "wrong_architecture"),

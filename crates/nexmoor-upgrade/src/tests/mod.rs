@@ -1,12 +1,16 @@
 //! Runs the channels of a mesh in virtual time, on real directories.
 
+mod disks;
 mod formats;
+mod revocation;
 mod spreading;
 mod staging;
 
 use std::fs;
 use std::io::Cursor;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
@@ -38,6 +42,13 @@ fn get_operator_key() -> SigningKey {
     build_key(201)
 }
 
+fn describe_operator_key(generation: u8) -> OperatorKey {
+    OperatorKey {
+        public_key: build_key(201 + generation).verifying_key().to_bytes(),
+        generation: generation.into(),
+    }
+}
+
 /// Returns an ELF header for `machine`, followed by `content`.
 fn build_executable(machine: u16, content: &[u8]) -> Vec<u8> {
     let mut header = [0; 64];
@@ -53,10 +64,19 @@ fn generate_content(seed: u32, byte_count: usize) -> Vec<u8> {
 }
 
 fn sign_executables(key: &SigningKey, number: u32, executables: &[Vec<u8>]) -> (ReleaseId, Vec<u8>) {
+    sign_for_generation(key, 0, number, executables)
+}
+
+fn sign_for_generation(
+    key: &SigningKey,
+    generation: u8,
+    number: u32,
+    executables: &[Vec<u8>],
+) -> (ReleaseId, Vec<u8>) {
     let directory = TempDir::new().unwrap();
     let paths = Vec::from_iter((0..executables.len()).map(|index| directory.path().join(index.to_string())));
     paths.iter().zip(executables).for_each(|(path, content)| fs::write(path, content).unwrap());
-    build_release(key, get_operator_key().verifying_key().to_bytes(), number, &paths).unwrap()
+    build_release(key, describe_operator_key(generation), number, &paths).unwrap()
 }
 
 /// Returns release `number`, with 3 blocks for each of two targets.
@@ -71,6 +91,10 @@ struct TestDevice {
     machine: u16,
     channel: Option<Channel>,
     is_in_service: bool,
+    /// The rotations of the operator key that its manifest has.
+    key_generation: u8,
+    /// The largest write that fits on its disk.
+    free_byte_count: Arc<AtomicU64>,
     /// The offset in the cycle of each switch.
     switch_offsets: Vec<Duration>,
     sent_byte_count: usize,
@@ -96,6 +120,8 @@ impl TestMesh {
             machine: if node == 0 { X86_64 } else { ARM },
             channel: None,
             is_in_service: true,
+            key_generation: 0,
+            free_byte_count: Arc::new(u64::MAX.into()),
             switch_offsets: Vec::new(),
             sent_byte_count: 0,
         });
@@ -131,7 +157,16 @@ impl TestMesh {
     }
 
     fn start_device(&mut self, node: u32) {
-        let (own_path, neighbors) = (self.find_executable(node), self.list_neighbors(node));
+        self.run_executable(node, self.find_executable(node));
+    }
+
+    fn run_executable(&mut self, node: u32, own_path: PathBuf) {
+        let (neighbors, free_byte_count) =
+            (self.list_neighbors(node), self.devices[node as usize].free_byte_count.clone());
+        let check_space = move |byte_count| match byte_count <= free_byte_count.load(Ordering::Relaxed) {
+            true => Ok(()),
+            false => Err(std::io::ErrorKind::StorageFull.into()),
+        };
         let check_executable = |path: &Path| match fs::read(path).unwrap().ends_with(FAULTY_MARK) {
             true => Err("the stored state has a later format".to_string()),
             false => Ok(()),
@@ -141,12 +176,18 @@ impl TestMesh {
             signing_key: build_key(node as u8),
             target: Target::read_executable(&own_path).ok(),
             check_executable: Box::new(check_executable),
+            check_space: Box::new(check_space),
+            nonce: ((self.now - self.origin).as_nanos() as u64).to_le_bytes(),
         };
         let environment = Environment {
             manifest_version: 1,
             device_count: self.devices.len() as u32,
             node,
-            neighbors: neighbors.clone(),
+            neighbors: neighbors
+                .iter()
+                .map(|other| (*other, build_key(*other as u8).verifying_key().to_bytes()))
+                .collect(),
+            operator_key: describe_operator_key(self.devices[node as usize].key_generation),
             radio: self.radio,
             schedule: Schedule {
                 time: self.origin,
@@ -206,9 +247,10 @@ impl TestMesh {
         let Some(channel) = &mut device.channel else { return false };
         channel.store.check_releases();
         if channel.is_switch_due(now) {
-            channel.store.commit_successor().unwrap();
-            device.switch_offsets.push(offset);
-            self.start_device(node);
+            if let Some(path) = channel.store.commit_successor() {
+                device.switch_offsets.push(offset);
+                self.run_executable(node, path);
+            }
             return true;
         }
         let Some((neighbor, frame)) = channel.poll_frame(now) else { return false };
@@ -252,6 +294,8 @@ impl TestMesh {
             "{:?}",
             self.list_running_ids()
         );
+        let channels = self.devices.iter_mut().filter_map(|device| device.channel.as_mut());
+        channels.for_each(|channel| channel.store.end_probation().unwrap());
         id
     }
 }

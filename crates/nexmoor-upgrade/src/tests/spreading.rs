@@ -1,7 +1,7 @@
 //! Releases and activations that travel between devices.
 
 use super::*;
-use crate::message::{Holdings, Message, Progress};
+use crate::message::{Holdings, Message, Object, Progress, Request};
 
 #[test]
 fn a_mesh_without_a_release_and_an_upgraded_one_are_silent() {
@@ -123,7 +123,7 @@ fn a_device_of_another_architecture_relays_a_release_and_neither_votes_nor_switc
 #[test]
 fn a_corrupt_neighbor_neither_changes_nor_stops_an_upgrade() {
     let garble_data: FrameFilter = Box::new(|sender, mut frame| {
-        if sender == 7 && matches!(Message::from_frame(&frame), Some(Message::Data { .. })) {
+        if sender == 7 && matches!(Message::from_frame(&frame), Some((Message::Data { .. }, _))) {
             *frame.last_mut().unwrap() ^= 1;
         }
         Some(frame)
@@ -151,9 +151,8 @@ fn a_corrupt_neighbor_neither_changes_nor_stops_an_upgrade() {
 fn requests_at_any_rate_take_only_the_channels_share_of_a_duty_cycle() {
     let mut mesh = TestMesh::new(3, Radio { duty_cycle: 0.1, ..WISUN });
     (1..3).for_each(|node| mesh.stop_device(node));
-    let object = message::Object::Block(mesh.stage_release(&sign_release(1).1).unwrap(), 0);
-    let frame =
-        Message::Request(message::Request { sequence: 0, object, offset: 0, max_length: 1191 }).to_frame();
+    let object = Object::Block(mesh.stage_release(&sign_release(1).1).unwrap(), 0);
+    let frame = Message::Request(Request { sequence: 0, object, offset: 0, max_length: 1191 }).to_frame();
     for _ in 0..3000 {
         let now = mesh.now;
         mesh.get_channel(0).handle_frame(now, 1, &frame);
@@ -190,7 +189,7 @@ fn a_slow_source_delays_a_release_by_one_transfer() {
     mesh.run_for(8 * PERIOD);
     let mut reply_count = 0;
     mesh.filter_frame = Box::new(move |sender, frame| {
-        let is_slow = sender == 1 && matches!(Message::from_frame(&frame), Some(Message::Data { .. }));
+        let is_slow = sender == 1 && matches!(Message::from_frame(&frame), Some((Message::Data { .. }, _)));
         reply_count += u32::from(is_slow);
         (!is_slow || reply_count % 7 == 0).then_some(frame)
     });
@@ -198,4 +197,68 @@ fn a_slow_source_delays_a_release_by_one_transfer() {
     mesh.run_for(14 * PERIOD);
     let release = mesh.get_status(2).staged.unwrap();
     assert!(release.is_ready, "{release:?}");
+}
+
+/// Returns `frame` as a release without trailers and surveys sends it.
+fn convert_to_earlier_frame(frame: &[u8]) -> Option<Vec<u8>> {
+    let (message, _) = Message::from_frame(frame)?;
+    let is_survey = matches!(message, Message::Request(Request { object: Object::Survey { .. }, .. }));
+    (!is_survey).then(|| message.to_frame())
+}
+
+#[test]
+fn a_release_spreads_between_devices_that_send_no_trailer_and_answer_no_survey() {
+    let mut mesh = TestMesh {
+        filter_frame: Box::new(|_, frame| convert_to_earlier_frame(&frame)),
+        ..TestMesh::new(6, WISUN)
+    };
+    let id = mesh.stage_release(&sign_release(1).1).unwrap();
+    mesh.run_for(16 * PERIOD);
+    mesh.activate_release();
+    mesh.run_for(3 * PERIOD);
+    assert_eq!(mesh.list_running_ids(), [Some(id); 6]);
+}
+
+#[test]
+fn a_twentieth_of_garbled_frames_costs_only_their_repetition() {
+    let mut mesh = TestMesh::new(6, Radio { max_frame_bytes: 200, ..WISUN });
+    let mut frame_count = 0;
+    mesh.filter_frame = Box::new(move |_, mut frame| {
+        frame_count += 1;
+        let [draw, index, bit] = generate_content(frame_count, 3)[..] else { unreachable!() };
+        // The harness requires the first four bytes.
+        let index = 4 + usize::from(index) % (frame.len() - 4);
+        frame[index] ^= u8::from(draw < 13) << (bit % 8);
+        Some(frame)
+    });
+    mesh.stop_device(4);
+    mesh.upgrade_devices(1);
+}
+
+#[test]
+fn a_device_that_loses_its_disk_counts_as_unstaged_until_it_has_the_release_again() {
+    let mut mesh = TestMesh::new(8, WISUN);
+    mesh.stage_release(&sign_release(1).1).unwrap();
+    mesh.run_for(8 * PERIOD);
+    for node in [3, 5] {
+        mesh.devices[node as usize].directory = TempDir::new().unwrap();
+        mesh.devices[node as usize].free_byte_count.store(0, Ordering::Relaxed);
+        mesh.start_device(node);
+    }
+    mesh.stop_device(4);
+    mesh.run_for(2 * PERIOD);
+    assert_eq!(mesh.get_channel(0).list_unstaged_devices(), [3, 4, 5]);
+    mesh.devices[3].free_byte_count.store(u64::MAX, Ordering::Relaxed);
+    mesh.get_channel(3).store.forget_refusals();
+    mesh.run_for(4 * PERIOD);
+    assert_eq!(mesh.get_channel(0).list_unstaged_devices(), [4, 5]);
+}
+
+#[test]
+fn known_issue_a_release_does_not_cross_a_link_that_loses_long_frames() {
+    let filter_frame = Box::new(|_, frame: Vec<u8>| (frame.len() <= 600).then_some(frame));
+    let mut mesh = TestMesh { filter_frame, ..TestMesh::new(3, WISUN) };
+    mesh.stage_release(&sign_release(1).1).unwrap();
+    mesh.run_for(20 * PERIOD);
+    assert_eq!(mesh.get_status(1).staged.unwrap().stored_block_count, 0, "the known issue is fixed");
 }

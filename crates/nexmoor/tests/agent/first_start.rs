@@ -180,6 +180,11 @@ async fn a_mesh_runs_only_after_its_start_and_refuses_a_second_one() {
         assert_eq!(json!(status.log_id), read_record(&mesh, "plan")["log_id"]);
         assert!(!has_problem(&status, "not_started"));
     }
+    let record = read_record(&mesh, "plan");
+    mesh.run_checked(&format_start("plan", &agents[2]), 0, "continues log");
+    assert_eq!(read_record(&mesh, "plan"), record);
+    drop(agents);
+    let agents = install_devices(&mesh, "new", 0..3);
     mesh.run_checked(&format_start("plan", &agents[2]), 1, "already started");
 }
 

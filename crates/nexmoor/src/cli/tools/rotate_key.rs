@@ -202,12 +202,16 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             RotatedKey::Daily => "",
             RotatedKey::Operator => "New epoch: every device that will not get this manifest must be stopped now.\nThe stored state and the values below continue. If answers show unknown_values after the switch, check the values, and sign them again with `nexmoor update-manifest --keep-values`.\n",
         };
+        let releases = match matches!(key, RotatedKey::Operator) && plan_directory.join("releases").exists() {
+            true => "A device that does not hold the running release will refuse it, so sign and stage its executables again.\n",
+            false => "",
+        };
         let suspended = match &summary.retained_suspensions[..] {
             [] => "none".into(),
             devices => format_devices(devices),
         };
         format!(
-            "Wrote manifest version {} and {}.\n{epoch}\
+            "Wrote manifest version {} and {}.\n{epoch}{releases}\
              Retained parameters: {}\n\
              Dropped parameters, to be set again after the switch: {dropped}\n\
              Devices that stay suspended: {suspended}\n\

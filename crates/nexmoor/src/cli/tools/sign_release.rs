@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::read_operator_key;
 use nexmoor_plan::KeyRole;
-use nexmoor_upgrade::{Target, build_release};
+use nexmoor_upgrade::{OperatorKey, Target, build_release};
 
 use super::plan_directory::PlanDirectory;
 use super::{Context, Outcome};
@@ -49,7 +49,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     );
     let output_directory = plan_directory.join("releases");
     let number = number.unwrap_or_else(|| find_next_number(&output_directory));
-    let (id, bytes) = build_release(&key, manifest.operator_key, number, &executables)?;
+    let operator_key =
+        OperatorKey { public_key: manifest.operator_key, generation: manifest.get_generation() };
+    let (id, bytes) = build_release(&key, operator_key, number, &executables)?;
     let path = output_directory.join(format!("{number}.{EXTENSION}"));
     let write_file = || {
         fs::create_dir_all(&output_directory)?;

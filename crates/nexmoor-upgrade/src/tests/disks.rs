@@ -1,0 +1,97 @@
+//! Full, restored and unreadable disks, and releases that exit at their start.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+use crate::launch::MAX_START_COUNT;
+
+impl TestMesh {
+    fn get_release_directory(&self, node: u32, name: impl ToString) -> PathBuf {
+        self.devices[node as usize].directory.path().join("releases").join(name.to_string())
+    }
+}
+
+#[test]
+fn a_release_that_does_not_fit_is_refused_before_its_first_block_and_a_higher_one_replaces_it() {
+    let mut mesh = TestMesh::new(5, WISUN);
+    mesh.devices[1].free_byte_count.store(100_000, Ordering::Relaxed);
+    let executables = [ARM, X86_64].map(|machine| build_executable(machine, &generate_content(1, 60_000)));
+    mesh.stage_release(&sign_executables(&get_recovery_key(), 1, &executables).1).unwrap();
+    mesh.run_for(8 * PERIOD);
+    let release = mesh.get_status(1).staged.unwrap();
+    assert_eq!((release.stored_block_count, release.refusal.is_some()), (0, true));
+    mesh.upgrade_devices(2);
+}
+
+#[test]
+fn a_device_that_cannot_write_an_activation_passes_it_on_and_reports_that() {
+    let mut mesh = TestMesh::new(8, WISUN);
+    let id = mesh.stage_release(&sign_release(1).1).unwrap();
+    mesh.run_for(8 * PERIOD);
+    mesh.stop_device(7);
+    // No file can replace a directory.
+    let path = mesh.get_release_directory(5, id).join("metadata");
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    mesh.activate_release();
+    mesh.run_for(3 * PERIOD);
+    assert_eq!(mesh.list_running_ids()[4..], [Some(id), None, Some(id)]);
+    assert!(mesh.get_status(5).decided.unwrap().refusal.is_some());
+    fs::remove_dir(&path).unwrap();
+    mesh.get_channel(5).store.forget_refusals();
+    mesh.run_for(PERIOD);
+    assert_eq!(mesh.get_status(5).running, Some(id));
+}
+
+#[test]
+fn a_copy_without_links_and_modes_runs_its_release_and_follows_the_next() {
+    let mut mesh = TestMesh::new(5, WISUN);
+    let id = mesh.upgrade_devices(1);
+    let copy = mesh.get_release_directory(2, "current");
+    fs::remove_file(&copy).and_then(|()| fs::create_dir(&copy)).unwrap();
+    for entry in fs::read_dir(mesh.get_release_directory(2, id)).unwrap().flatten() {
+        fs::write(copy.join(entry.file_name()), fs::read(entry.path()).unwrap()).unwrap();
+    }
+    assert_eq!(fs::metadata(mesh.find_executable(2)).unwrap().permissions().mode() & 0o100, 0o100);
+    mesh.start_device(2);
+    assert_eq!(mesh.get_status(2).running, Some(id));
+    mesh.upgrade_devices(2);
+}
+
+#[test]
+fn a_failed_read_deletes_no_release() {
+    let mut mesh = TestMesh::new(5, WISUN);
+    let id = mesh.upgrade_devices(1);
+    let executable = mesh.find_executable(2);
+    let [path, backup] = ["metadata", "backup"].map(|name| executable.with_file_name(name));
+    fs::rename(&path, &backup).and_then(|()| fs::create_dir(&path)).unwrap();
+    mesh.run_executable(2, executable);
+    fs::remove_dir(&path).and_then(|()| fs::rename(&backup, &path)).unwrap();
+    mesh.start_device(2);
+    assert_eq!(mesh.get_status(2).running, Some(id));
+}
+
+#[test]
+fn the_previous_executable_fetches_the_correction_of_a_release_that_exits_at_its_start() {
+    for has_previous_release in [false, true] {
+        let mut mesh = TestMesh::new(5, WISUN);
+        let previous = has_previous_release.then(|| mesh.upgrade_devices(1));
+        let id = mesh.stage_release(&sign_release(2).1).unwrap();
+        mesh.run_for(8 * PERIOD);
+        mesh.activate_release();
+        mesh.run_for(3 * PERIOD);
+        for node in 0..5 {
+            for _ in 0..MAX_START_COUNT {
+                assert_eq!(mesh.get_status(node).running, Some(id));
+                mesh.start_device(node);
+            }
+            assert!(mesh.get_status(node).decided.unwrap().refusal.unwrap().contains("has exited"));
+        }
+        mesh.run_for(PERIOD);
+        assert_eq!(mesh.list_running_ids(), [previous; 5]);
+        let id = mesh.upgrade_devices(3);
+        for _ in 0..2 * MAX_START_COUNT {
+            mesh.start_device(0);
+            assert_eq!(mesh.get_status(0).running, Some(id));
+        }
+    }
+}
