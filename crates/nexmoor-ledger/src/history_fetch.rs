@@ -17,6 +17,8 @@ use crate::{ArchiveSource, LedgerError};
 const MAX_ACTIVE_COUNT: usize = 8;
 /// The longest pause between two requests for one gap, in periods.
 const MAX_PAUSE_PERIOD_COUNT: f64 = 8.0;
+/// The entries after a device's last report get this many periods to arrive through the replicas.
+const OVERDUE_PERIOD_COUNT: f64 = 2.0;
 
 struct Request {
     device: String,
@@ -24,6 +26,7 @@ struct Request {
     discovery_s: f64,
     /// Whether the replicas are known not to fill it.
     is_needed: bool,
+    has_successor: bool,
     /// When the latest attempt has ended, and how many have.
     attempt: Option<(f64, i32)>,
 }
@@ -35,13 +38,15 @@ pub(crate) struct HistoryFetch {
     active: Vec<(KeyPrefix, u64)>,
     /// When the gaps were last listed. A reply resets it, since the rest of its gap is a new one.
     update_s: Option<f64>,
+    /// The requests without a successor to which the device has replied that it has no such entry.
+    pub report_ends: Vec<(KeyPrefix, u64)>,
 }
 
 impl HistoryFetch {
     /// Follows the result of `list_gaps`, once in `interval_s`. The ledger must hold all that `fetch` has returned.
     pub fn update_gaps(
         &mut self,
-        (now_s, interval_s): (f64, f64),
+        (now_s, interval_s, period_s): (f64, f64, f64),
         fetch: &ReportFetch,
         list_gaps: impl FnOnce() -> Option<Vec<ReportGap>>,
     ) {
@@ -51,7 +56,7 @@ impl HistoryFetch {
         self.update_s = Some(now_s);
         let Some(gaps) = list_gaps() else { return };
         let mut previous = std::mem::take(&mut self.requests);
-        for ReportGap { key, device, previous_sequence, .. } in gaps {
+        for ReportGap { key, device, previous_sequence, has_successor, .. } in gaps {
             // The rest of a gap is as old as that.
             let earlier = previous.range((key, 0)..(key, previous_sequence)).next_back();
             let discovery_s = earlier.map_or(now_s, |(_, request)| request.discovery_s);
@@ -59,11 +64,14 @@ impl HistoryFetch {
                 device,
                 discovery_s,
                 is_needed: false,
+                has_successor,
                 attempt: None,
             });
             request.discovery_s = request.discovery_s.min(now_s);
+            request.has_successor = has_successor;
+            let delay_s = if has_successor { 0.0 } else { OVERDUE_PERIOD_COUNT * period_s };
             request.is_needed =
-                fetch.is_caught_up(request.discovery_s) && fetch.find_backlog_cycle().is_none();
+                fetch.is_caught_up(request.discovery_s + delay_s) && fetch.find_backlog_cycle().is_none();
             self.requests.entry((key, previous_sequence)).or_insert(request);
         }
         self.active.retain(|key| self.requests.contains_key(key));
@@ -97,7 +105,10 @@ impl HistoryFetch {
                 PartStatus::Pending => continue,
                 PartStatus::Unavailable => {}
                 PartStatus::Complete(bytes) => {
-                    reports.extend(decode_value::<Vec<SignedReport>>(&bytes).into_iter().flatten());
+                    let reply = decode_value::<Vec<SignedReport>>(&bytes);
+                    let is_end = !request.has_successor && reply.as_ref().is_some_and(Vec::is_empty);
+                    self.report_ends.extend(is_end.then_some(key));
+                    reports.extend(reply.into_iter().flatten());
                     self.update_s = None;
                 }
             }

@@ -27,6 +27,7 @@ mod rows;
 mod schema;
 mod source;
 mod totals;
+mod valve_reports;
 mod verification;
 mod volumes;
 mod writer;

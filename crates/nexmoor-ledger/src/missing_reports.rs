@@ -15,7 +15,8 @@ use crate::gaps::find_first_cycle;
 use crate::{Ledger, LedgerError};
 
 /// `device` is a key prefix. In `delivery_gaps`, `report` follows the missing entry `sequence`, which is about `last_cycle`
-/// or an earlier one. `delivery_progress` has at most one row.
+/// or an earlier one. In `delivery_ends`, a device has stated that it has no entry after `sequence`. `delivery_progress` has
+/// at most one row.
 pub(crate) const SEQUENCE_SCHEMA: &str = "
     CREATE TABLE delivery_sequences (
         device BLOB NOT NULL, last_sequence INTEGER NOT NULL, report INTEGER NOT NULL, first_sequence INTEGER NOT NULL,
@@ -25,13 +26,14 @@ pub(crate) const SEQUENCE_SCHEMA: &str = "
         device BLOB NOT NULL, sequence INTEGER NOT NULL, report INTEGER NOT NULL, last_cycle INTEGER NOT NULL,
         PRIMARY KEY (device, sequence)
     ) WITHOUT ROWID;
+    CREATE TABLE delivery_ends (device BLOB NOT NULL PRIMARY KEY, sequence INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE delivery_progress (id INTEGER PRIMARY KEY, caught_up_unix_s REAL, backlog_cycle INTEGER);
 ";
 
 /// The delivery reports of some interval that are known to exist, and that a ledger lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct MissingReports {
-    /// The devices with a report whose predecessor is missing.
+    /// The devices with a report whose predecessor is missing, and the running valves whose reports are overdue.
     pub devices: BTreeSet<String>,
     /// The earliest cycle in the reports that the replicas have held for over two periods, and that the recorder has yet to
     /// fetch.
@@ -49,10 +51,12 @@ impl MissingReports {
 pub(crate) struct ReportGap {
     pub key: KeyPrefix,
     pub device: String,
-    farm: String,
+    pub farm: String,
     /// They follow this sequence number.
     pub previous_sequence: u64,
-    cycles: RangeInclusive<u64>,
+    pub cycles: RangeInclusive<u64>,
+    /// Whether the ledger has a later report of the device. Otherwise the entries may be on their way.
+    pub has_successor: bool,
 }
 
 /// How far a recorder has read the replicas.
@@ -160,6 +164,7 @@ impl Ledger {
                 farm,
                 previous_sequence,
                 cycles: previous_cycle.min(last_cycle)..=last_cycle,
+                has_successor: true,
             })
         })
     }
@@ -209,6 +214,7 @@ impl Ledger {
         let [start, end] =
             [interval_s.start, interval_s.end].map(|time_s| find_first_cycle(&mesh, time_s.min(MAX_UNIX_S)));
         let mut gaps = self.list_gaps()?;
+        gaps.extend(self.list_overdue_reports(&mesh, false)?);
         gaps.retain(|gap| {
             *gap.cycles.start() < end && *gap.cycles.end() >= start && is_selected(&gap.device, &gap.farm)
         });

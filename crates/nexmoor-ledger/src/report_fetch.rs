@@ -76,8 +76,12 @@ impl ReportRecorder {
         let Some(fetch) = &mut self.fetch else { return Ok(()) };
         // Only a gap that the replicas cannot fill is worth a request to its device.
         if !writer.has_unsaved_reports() && self.unverified_reports.is_empty() {
-            let list_gaps = || ledger.as_ref()?.list_gaps().ok();
-            self.history.update_gaps((now_s, period_s / POLLS_PER_PERIOD), fetch, list_gaps);
+            let list_gaps = || {
+                let ledger = ledger.as_ref()?;
+                let overdue = ledger.list_overdue_reports(&manifest.mesh, true).ok()?;
+                Some(ledger.list_gaps().ok()?.into_iter().chain(overdue).collect())
+            };
+            self.history.update_gaps((now_s, period_s / POLLS_PER_PERIOD, period_s), fetch, list_gaps);
         }
         let holders = Vec::from_iter(archive.report_holders.iter().map(|name| name.0.as_str()));
         let is_stored =
@@ -89,6 +93,7 @@ impl ReportRecorder {
         self.unverified_reports.extend(reports);
         let progress = FetchProgress::new(fetch, period_s);
         self.history.poll_devices(source, (now_s, period_s), &mut self.unverified_reports)?;
+        writer.enqueue_report_ends(self.history.report_ends.drain(..));
         self.verify_reports([manifest; 2], writer);
         // A retired device, or an earlier batch, needs a former manifest.
         let mut versions =

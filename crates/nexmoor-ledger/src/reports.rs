@@ -37,8 +37,8 @@ pub(crate) const SIGNED_REPORT_SCHEMA: &str = "
     );
 ";
 /// The tables that format version 4 has added.
-pub(crate) const SEQUENCE_TABLES: [&str; 4] =
-    ["delivery_signatures", "delivery_sequences", "delivery_gaps", "delivery_progress"];
+pub(crate) const SEQUENCE_TABLES: [&str; 5] =
+    ["delivery_signatures", "delivery_sequences", "delivery_gaps", "delivery_ends", "delivery_progress"];
 /// Precedes a [`ReportRow`] in the column `content`, where a report of `format1` has its device's key.
 const ROW_PREFIX: &[u8] = b"nexmoor4";
 pub(crate) const REPORT_TABLES: [&str; 2] = ["delivery_reports", "delivery_ranges"];

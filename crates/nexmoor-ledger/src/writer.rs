@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nexmoor_core::delivery::KeyPrefix;
+
 use crate::ledger::CycleRecord;
 use crate::log_identity::check_log_id;
 use crate::missing_reports::FetchProgress;
@@ -39,6 +41,7 @@ pub(crate) struct LedgerWriter {
     unsaved_reports: Vec<VerifiedReport>,
     /// It holds once `unsaved_reports` are in the file.
     unsaved_progress: Option<FetchProgress>,
+    unsaved_report_ends: BTreeMap<KeyPrefix, u64>,
     /// [`Ledger::find_last_report_number`] when the file was last written, and whether that has decreased since.
     last_report_number: i64,
     has_lost_reports: bool,
@@ -91,6 +94,7 @@ impl LedgerWriter {
             unsaved_cycle: None,
             unsaved_reports: Vec::new(),
             unsaved_progress: None,
+            unsaved_report_ends: BTreeMap::new(),
             last_report_number: 0,
             has_lost_reports: false,
             failure: None,
@@ -168,6 +172,11 @@ impl LedgerWriter {
     /// Takes the progress of the reports so far, for the next [`Self::synchronize_file`].
     pub fn enqueue_progress(&mut self, progress: FetchProgress) {
         self.unsaved_progress = Some(progress);
+    }
+
+    /// Takes the arguments of [`Ledger::write_report_ends`], for the next [`Self::synchronize_file`].
+    pub fn enqueue_report_ends(&mut self, ends: impl Iterator<Item = (KeyPrefix, u64)>) {
+        self.unsaved_report_ends.extend(ends);
     }
 
     /// Returns whether reports wait for the file.
@@ -267,6 +276,7 @@ impl LedgerWriter {
         self.has_lost_reports |= ledger.find_last_report_number()? < self.last_report_number;
         ledger.insert_reports(&self.unsaved_reports)?;
         self.unsaved_reports.clear();
+        ledger.write_report_ends(&Vec::from_iter(std::mem::take(&mut self.unsaved_report_ends)))?;
         self.unsaved_progress
             .iter()
             .filter(|_| !self.has_lost_reports)

@@ -3,15 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 
+use nexmoor_core::archive::RETENTION_TIME;
 use nexmoor_ledger::{Ledger, LedgerError, ReportCursor};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::MqttError;
 
-/// How many published cycles are watched for corrections and for filled gaps: a week of five-minute cycles.
-const MAX_TRACKED_CYCLE_COUNT: usize = 2016;
+/// The fewest published cycles that are watched for corrections and for filled gaps: a week of five-minute cycles.
+const MIN_TRACKED_CYCLE_COUNT: usize = 2016;
+
+/// Returns how many cycles of `period` are watched. A recorder adds and corrects only rounds that the sites hold, whose
+/// retention starts anew at a restart.
+pub(crate) fn compute_tracked_count(period: Duration) -> usize {
+    MIN_TRACKED_CYCLE_COUNT.max((RETENTION_TIME * 2).div_duration_f64(period) as usize)
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cursor {
@@ -27,6 +35,9 @@ pub(crate) struct Cursor {
     /// The devices' topics that have a retained message.
     pub retained_topics: BTreeSet<String>,
     pub last_report: Option<ReportCursor>,
+    /// The highest [`compute_tracked_count`] of the published cycles.
+    #[serde(default)]
+    pub tracked_count: usize,
 }
 
 fn convert_error(path: &Path, error: io::Error) -> MqttError {
@@ -59,15 +70,19 @@ impl Cursor {
         replace_file().map_err(|error| convert_error(path, error))
     }
 
+    fn get_max_count(&self) -> usize {
+        self.tracked_count.max(MIN_TRACKED_CYCLE_COUNT)
+    }
+
     /// Returns the first cycle that is new or corrected, with its revision.
     pub fn find_changed_cycle(&self, ledger: &Ledger) -> Result<Option<(u64, u64)>, LedgerError> {
-        let revisions = ledger.list_revisions(self.first_cycle, MAX_TRACKED_CYCLE_COUNT + 1)?;
+        let revisions = ledger.list_revisions(self.first_cycle, self.revisions.len() + 1)?;
         let changed =
             revisions.into_iter().find(|(cycle, revision)| self.revisions.get(cycle) != Some(revision));
         let Some(first_cycle) = self.unrecorded_cycles.first().filter(|_| changed.is_none()) else {
             return Ok(changed);
         };
-        let revisions = ledger.list_revisions(*first_cycle, MAX_TRACKED_CYCLE_COUNT)?;
+        let revisions = ledger.list_revisions(*first_cycle, self.get_max_count())?;
         Ok(revisions.into_iter().find(|(cycle, _)| self.unrecorded_cycles.contains(cycle)))
     }
 
@@ -75,7 +90,7 @@ impl Cursor {
     /// message without that round would replace with 0.
     pub fn mark_unrecorded(&mut self, cycle: u64) -> bool {
         self.unrecorded_cycles.insert(cycle);
-        if self.unrecorded_cycles.len() > MAX_TRACKED_CYCLE_COUNT {
+        if self.unrecorded_cycles.len() > self.get_max_count() {
             self.unrecorded_cycles.pop_first();
         }
         self.revisions.contains_key(&cycle)
@@ -84,7 +99,7 @@ impl Cursor {
     pub fn mark_published(&mut self, cycle: u64, revision: u64) {
         self.unrecorded_cycles.remove(&cycle);
         self.revisions.extend((cycle >= self.first_cycle).then_some((cycle, revision)));
-        if self.revisions.len() > MAX_TRACKED_CYCLE_COUNT
+        if self.revisions.len() > self.get_max_count()
             && let Some((oldest_cycle, _)) = self.revisions.pop_first()
         {
             self.first_cycle = oldest_cycle + 1;
@@ -106,7 +121,15 @@ mod tests {
     #[test]
     fn tracks_a_bounded_number_of_cycles() {
         let mut cursor = Cursor::default();
-        (0..MAX_TRACKED_CYCLE_COUNT as u64 + 10).for_each(|cycle| cursor.mark_published(cycle, 1));
-        assert_eq!((cursor.first_cycle, cursor.revisions.len()), (10, MAX_TRACKED_CYCLE_COUNT));
+        (0..MIN_TRACKED_CYCLE_COUNT as u64 + 10).for_each(|cycle| cursor.mark_published(cycle, 1));
+        assert_eq!((cursor.first_cycle, cursor.revisions.len()), (10, MIN_TRACKED_CYCLE_COUNT));
+    }
+
+    #[test]
+    fn tracks_every_cycle_that_a_recorder_can_still_add_under_a_short_period() {
+        let mut cursor =
+            Cursor { tracked_count: compute_tracked_count(Duration::from_secs(1)), ..Cursor::default() };
+        (1..=RETENTION_TIME.as_secs()).for_each(|cycle| cursor.mark_published(cycle, 1));
+        assert_eq!(cursor.first_cycle, 0);
     }
 }

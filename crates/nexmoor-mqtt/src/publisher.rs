@@ -8,7 +8,7 @@ use nexmoor_ledger::{BilledCycle, Ledger, LedgerError, UnlistedDevice, Volumes, 
 use rumqttc::MqttOptions;
 
 use crate::broker::{Connection, build_client_options, parse_url};
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, compute_tracked_count};
 use crate::messages::{Message, MessageBuilder};
 use crate::{BrokerOptions, MqttError};
 
@@ -203,6 +203,8 @@ impl Publisher {
         let Some(row) = self.ledger.find_numbered_cycle(cycle)? else { return Ok(()) };
         let manifest = self.ledger.read_cycle_manifest(&row)?;
         let workflow = &manifest.mesh.get_manifest().workflow;
+        let tracked_count = compute_tracked_count(manifest.mesh.get_policy().period);
+        self.cursor.tracked_count = self.cursor.tracked_count.max(tracked_count);
         let billed_cycle = self.ledger.read_billed_cycle(workflow, cycle)?;
         let is_latest = self.cursor.retained_round.is_none_or(|(round, _)| row.round >= round);
         let topics = BTreeSet::from_iter(

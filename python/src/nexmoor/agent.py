@@ -209,16 +209,17 @@ class Agent:
         return Grant.from_json(self._transport.request_json("POST", path, body, wait_s=timeout_s))
 
     def report_delivery(
-        self, claim_id: str, delivered: float, *, cycle: int | None = None, age_s: float | None = None
+        self, claim_id: str, delivered: float, *, cycle: int | None = None, age_s: float | None = None, timeout_s: float = 0.0,
     ) -> DeliveryReceipt:
         """Reports the final volume of `claim_id`, which the ledger bills. Repeating the call is harmless.
 
         Pass the grant's `cycle`. For water without a grant, pass a new `claim_id`, and `age_s`, the time since
-        the delivery.
+        the delivery. The call waits up to `timeout_s` until the receipt `is_replicated`.
         """
         fields = {"claim_id": claim_id, "delivered": delivered, "cycle": cycle, "age_s": age_s}
         body = encode_value({name: value for name, value in fields.items() if value is not None})
-        return DeliveryReceipt.from_json(self._transport.request_json("POST", "/v1/deliveries", body))
+        path = f"/v1/deliveries?{urlencode({'timeout_s': timeout_s})}" if timeout_s else "/v1/deliveries"
+        return DeliveryReceipt.from_json(self._transport.request_json("POST", path, body, wait_s=timeout_s))
 
     def stream_answers(self) -> Generator[Answer, None, None]:
         """Yields the current answer of each stage, and then each change. A slow reader skips some."""

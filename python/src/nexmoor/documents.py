@@ -1,7 +1,7 @@
 """The documents of the agent's HTTP API, as immutable objects. docs/reference/api.md describes each field."""
 
 import base64
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any, Literal, NamedTuple, Self
 
 DeviceName = int | str
@@ -16,7 +16,7 @@ INCARNATION_OFFSET = 2**52
 
 def select_fields(document_type: type[Any], document: dict[str, Any]) -> dict[str, Any]:
     """Returns the entries of `document` that are fields of the dataclass `document_type`."""
-    return {field.name: document[field.name] for field in fields(document_type)}
+    return {member.name: document[member.name] for member in fields(document_type)}
 
 
 class Version(NamedTuple):
@@ -107,10 +107,12 @@ class DeliveryReceipt:
     cycle: int
     delivered: float
     granted: float | None
+    is_replicated: bool = field(default=False, compare=False)
+    """Whether another device has stored it too. Until then, it is lost with this device's disk."""
 
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
-        return cls(**select_fields(cls, document))
+        return cls(**select_fields(cls, {"is_replicated": False} | document))
 
 
 @dataclass(frozen=True)

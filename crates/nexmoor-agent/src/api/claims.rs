@@ -8,7 +8,9 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use nexmoor_core::delivery::{ClaimError, DeliveryTime, ReportError};
-use tokio::time::{Instant, timeout_at};
+use serde::Deserialize;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::answers::report_binding_answer;
@@ -18,6 +20,8 @@ use super::{ApiError, Routes};
 use crate::driver::Driver;
 use crate::handle::AgentHandle;
 use crate::types::{ClaimOptions, ClaimRequest, DeliveryReceipt, DeliveryRequest, ErrorReport, GrantReport};
+
+const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(claim_cycle)).routes(routes!(report_delivery))
@@ -161,9 +165,9 @@ fn poll_delivery(
         let (status, code) = match error {
             ReportError::WriteFailed => return build_write_error(driver, error.to_string()),
             ReportError::InvalidClaimId(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_claim_id"),
-            ReportError::InvalidVolume(_) | ReportError::ExpiredCycle { .. } => {
-                (StatusCode::UNPROCESSABLE_ENTITY, "invalid_report")
-            }
+            ReportError::InvalidVolume(_)
+            | ReportError::ImpossibleVolume { .. }
+            | ReportError::ExpiredCycle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_report"),
             ReportError::UnknownClaim => (StatusCode::UNPROCESSABLE_ENTITY, "unknown_claim"),
             ReportError::Conflict { .. } => (StatusCode::CONFLICT, "conflicting_report"),
             ReportError::BacklogFull => (StatusCode::SERVICE_UNAVAILABLE, "report_backlog_full"),
@@ -176,19 +180,44 @@ fn poll_delivery(
         cycle: delivery.cycle,
         delivered: delivery.delivered,
         granted: delivery.granted,
+        is_replicated: delivery.is_replicated,
     })))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct DeliveryOptions {
+    /// The longest wait until another device has stored the report, in seconds. Without it, the reply is never a 202.
+    #[param(minimum = 0, maximum = 3600)]
+    timeout_s: Option<f64>,
+}
+
 /// Report the final volume of a claim, or of a delivery without one. The ledger bills it.
-#[utoipa::path(post, path = "/v1/deliveries", request_body = DeliveryRequest, responses(
-    (status = 200, description = "The report is durable", body = DeliveryReceipt),
+#[utoipa::path(post, path = "/v1/deliveries", params(DeliveryOptions), request_body = DeliveryRequest, responses(
+    (status = 200, description = "The report is durable here, and with `timeout_s` on another device too", body = DeliveryReceipt),
+    (status = 202, description = "After `timeout_s`, the report is durable only here", body = DeliveryReceipt),
     (status = 409, description = "The `claim_id` has been reported with another volume", body = ErrorReport),
     (status = "4XX", description = "Invalid request", body = ErrorReport),
     (status = "5XX", description = "Not known to be stored; repeat it with the same `claim_id`", body = ErrorReport),
 ))]
 async fn report_delivery(
     State(handle): State<AgentHandle>,
+    options: Result<Query<DeliveryOptions>, QueryRejection>,
     JsonBody(request): JsonBody<DeliveryRequest>,
-) -> Result<Json<DeliveryReceipt>, ApiError> {
-    wait_for_reply(handle, Instant::now(), move |driver| poll_delivery(driver, &request)).await
+) -> Result<(StatusCode, Json<DeliveryReceipt>), ApiError> {
+    let deadline = options?.timeout_s.map(compute_deadline).transpose()?;
+    let claim_id = request.claim_id.clone();
+    let poll_request = move |driver: &mut Driver| poll_delivery(driver, &request);
+    let mut receipt = wait_for_reply(handle.clone(), Instant::now(), poll_request).await?;
+    let Some(deadline) = deadline else { return Ok((StatusCode::OK, receipt)) };
+    while !receipt.is_replicated && Instant::now() < deadline {
+        sleep_until(deadline.min(Instant::now() + REPLICATION_POLL_INTERVAL)).await;
+        let claim_id = claim_id.clone();
+        // The report is stored, also if the agent stops.
+        match handle.call_driver(move |driver| driver.agent.is_delivery_replicated(&claim_id)).await {
+            Ok(is_replicated) => receipt.is_replicated = is_replicated,
+            Err(_) => break,
+        }
+    }
+    Ok((if receipt.is_replicated { StatusCode::OK } else { StatusCode::ACCEPTED }, receipt))
 }

@@ -85,4 +85,7 @@ pub struct DeliveryReceipt {
     pub delivered: f64,
     /// The volume of its claim, if the agent remembers one.
     pub granted: Option<f64>,
+    /// Whether another device has stored it too. Until then, it is lost with this device's disk.
+    #[serde(default)]
+    pub is_replicated: bool,
 }

@@ -5,8 +5,8 @@ use core::task::Poll;
 
 use super::Agent;
 use crate::delivery::{
-    Allocation, ClaimError, CycleView, Delivery, DeliveryTime, Grant, ReportError, compute_share_limit,
-    get_cycle_bounds_ms, list_holders,
+    Allocation, ClaimError, CycleView, Deliveries, Delivery, DeliveryTime, Grant, ReportError,
+    compute_share_limit, get_cycle_bounds_ms, list_holders, read_maximums,
 };
 use crate::protocol::Protocol;
 use crate::{Answer, Instant, NodeId};
@@ -74,6 +74,19 @@ impl Agent {
         Some(compute_share_limit(mesh, spec, self.get_node(), values)?.max(0.0))
     }
 
+    /// Lets the delivery layer follow what the latest stored input and the manifest state about this device's valve.
+    fn update_capacity(&mut self) {
+        let Protocol { runtime, deliveries, .. } = &mut self.protocol;
+        let (mesh, node) = (&runtime.environment.mesh, runtime.environment.node);
+        let workflow = &mesh.get_manifest().workflow;
+        let input =
+            runtime.get_device_state().input.as_ref().and_then(|input| input.reading.values.as_deref());
+        let maximums = workflow
+            .find_allocation_stage()
+            .map(|index| read_maximums(mesh, &workflow.stages[index], node, input));
+        deliveries.update_capacity(&mut runtime.store, maximums.unwrap_or_default());
+    }
+
     /// Claims this device's binding allocation in the current cycle, which must be `cycle` if that is given. The agent
     /// grants each cycle to one `claim_id`. Repeat the call after each write until it is ready.
     pub fn claim_cycle(
@@ -85,6 +98,7 @@ impl Agent {
         self.run_protocol(now, |_| ());
         let workflow = &self.get_binding_mesh().get_manifest().workflow;
         workflow.find_allocation_stage().ok_or(ClaimError::NoAllocationStage)?;
+        self.update_capacity();
         let (view, limit) = (self.observe_cycle(), self.compute_claim_limit());
         let Protocol { runtime, deliveries, .. } = &mut self.protocol;
         let (environment, store) = (&runtime.environment, &mut runtime.store);
@@ -104,11 +118,17 @@ impl Agent {
         if self.protocol.deliveries.is_retired {
             return Err(ReportError::Retired);
         }
+        self.update_capacity();
         let Protocol { runtime, deliveries, .. } = &mut self.protocol;
         runtime.environment.now = now;
         let mesh = &runtime.environment.mesh;
         let context = (mesh.get_manifest().version, mesh.get_policy(), runtime.environment.get_mesh_time());
         deliveries.report_delivery(&mut runtime.store, context, (claim_id, volume), time)
+    }
+
+    /// Returns whether the agent remembers the report of `claim_id`, and another device has stored it.
+    pub fn is_delivery_replicated(&self, claim_id: &str) -> bool {
+        Deliveries::is_replicated(&self.protocol.runtime.store, claim_id)
     }
 
     /// Returns whether a claim or a delivery report waits for a write.

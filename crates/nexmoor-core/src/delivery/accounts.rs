@@ -92,6 +92,8 @@ pub(super) struct Receipt {
     pub manifest_version: u32,
     /// Whether its claim is an entry of [`format1`], whose id the delivery must repeat.
     pub has_format1_entry: bool,
+    /// Whether another device has acknowledged the entry of its delivery.
+    pub is_replicated: bool,
 }
 
 impl Receipt {
@@ -108,6 +110,8 @@ pub(crate) struct Accounts {
     /// The Unix time at which that cycle started under the schedule of its time. An earlier release has not stored it.
     pub(super) open_start_ms: Option<u64>,
     pub(super) latest_claim: Option<StoredClaim>,
+    /// The highest `maximum` of the allocation stage that an input has stated at a claim or a report.
+    pub(super) highest_maximum: f64,
     /// Oldest first.
     receipts: Vec<Receipt>,
     /// Oldest first.
@@ -269,6 +273,16 @@ impl Accounts {
     pub(super) fn mark_format1_replicated(&mut self, report: &format1::Report) {
         self.format1_accounts.iter_mut().for_each(|account| account.mark_replicated(report));
         self.format1_accounts.retain(format1::Account::has_backlog);
+    }
+
+    /// Notes in their receipts that another device holds the deliveries among `entries`.
+    pub(super) fn mark_receipts_replicated(&mut self, entries: &[Entry]) {
+        for receipt in &mut self.receipts {
+            let event =
+                receipt.delivered.map(|volume| Event::Delivered { id: receipt.get_entry_id(), volume });
+            receipt.is_replicated |=
+                entries.iter().any(|entry| entry.cycle == receipt.cycle && Some(entry.event) == event);
+        }
     }
 
     /// Notes that the replicas hold the report with `sequences`. Returns false if they may lack earlier entries.

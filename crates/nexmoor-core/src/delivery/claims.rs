@@ -7,7 +7,7 @@
 
 use super::accounts::{Accounts, MAX_ENTRY_COUNT, Receipt, StoredClaim};
 use super::report::GRANT_ID;
-use super::{ClaimHash, Entry, Event, MAX_VOLUME};
+use super::{ClaimHash, Entry, Event, HISTORY_TIME, MAX_VOLUME};
 use crate::crypto::Digest;
 use crate::manifest::Policy;
 use crate::time::Duration;
@@ -17,6 +17,8 @@ use crate::{Instant, Round};
 pub const MAX_CLAIM_ID_BYTES: usize = 128;
 /// An older delivery without a claim is refused, since its time must be wrong and no export would show it.
 const MAX_DELIVERY_AGE: Duration = Duration::from_secs(365 * 86_400);
+/// One report may have a device's capacity for this many cycles, since a valve can fail to close.
+const MIN_REPORTED_CYCLE_COUNT: u64 = 10;
 
 /// The permission to deliver in one cycle.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -91,6 +93,8 @@ pub struct Delivery {
     pub delivered: f64,
     /// The volume of its claim, if the agent remembers one.
     pub granted: Option<f64>,
+    /// Whether another device has stored it too, so that it outlasts this device's disk.
+    pub is_replicated: bool,
 }
 
 /// Why a delivery is not stored.
@@ -101,6 +105,11 @@ pub enum ReportError {
     InvalidClaimId(usize),
     #[error("delivered is {0}; it must be from 0 to {MAX_VOLUME:e}")]
     InvalidVolume(f64),
+    #[error(
+        "delivered is {volume}, and this device cannot have delivered more than {limit}, so the meter's counter may have \
+         wrapped; repeat the report with the right volume, or report true water above the limit in parts, with age_s"
+    )]
+    ImpossibleVolume { volume: f64, limit: f64 },
     #[error(
         "the agent has granted no claim with this claim_id among its latest 32, or has lost its disk since; repeat the \
          report with the claim_id of the grant, or declare water without a claim by passing age_s"
@@ -226,10 +235,30 @@ fn date_outage_water(
     }
 }
 
+/// Returns the most that the report of `receipt` may state in `current_cycle`, if the device delivers up to `capacity` in a
+/// cycle. One report may hold all outage water since the claim before it.
+fn compute_volume_limit(
+    accounts: &Accounts,
+    (policy, current_cycle): (&Policy, u64),
+    receipt: &Receipt,
+    capacity: f64,
+) -> f64 {
+    let claims = accounts.list_receipts().iter().filter(|claim| claim.granted.is_some());
+    let claim_cycle = claims.map(|claim| claim.cycle).filter(|cycle| *cycle <= receipt.cycle).max();
+    let cycle_count = match (receipt.granted, claim_cycle) {
+        (Some(_), _) => 1,
+        (None, Some(cycle)) => current_cycle.saturating_sub(cycle),
+        (None, None) => HISTORY_TIME.div_duration_f64(policy.period) as u64,
+    };
+    (capacity * cycle_count.max(MIN_REPORTED_CYCLE_COUNT) as f64).max(receipt.granted.unwrap_or(0.0))
+}
+
 /// The state of one boot.
 #[derive(Default)]
 pub(crate) struct Claims {
     pub(super) boot: [u8; 6],
+    /// The most that this device can deliver in one cycle, if that is known.
+    pub(super) capacity: Option<f64>,
     /// The highest sequence number of an entry that this boot has signed.
     pub(super) signed_sequence: u64,
     /// When this boot first observed a cycle.
@@ -377,11 +406,16 @@ impl Claims {
                 Receipt { id, cycle, time_ms, manifest_version, ..Receipt::default() }
             }
         };
-        let Receipt { cycle, granted, manifest_version, .. } = receipt;
-        let delivery = Delivery { cycle, delivered: volume, granted };
+        let Receipt { cycle, granted, manifest_version, is_replicated, .. } = receipt;
+        let delivery = Delivery { cycle, delivered: volume, granted, is_replicated };
+        let schedule = (policy, policy.locate_cycle(mesh_time).0);
+        let limit = self
+            .capacity
+            .map_or(MAX_VOLUME, |capacity| compute_volume_limit(accounts, schedule, &receipt, capacity));
         match receipt.delivered {
             Some(stored) if stored == volume => return Ok((delivery, false)),
             Some(volume) => return Err(ReportError::Conflict { cycle, volume }),
+            None if volume > limit => return Err(ReportError::ImpossibleVolume { volume, limit }),
             None if !accounts.has_room() => return Err(ReportError::BacklogFull),
             None => {}
         }

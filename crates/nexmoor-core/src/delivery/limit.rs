@@ -1,5 +1,7 @@
 //! The largest share that a device's input allows under the workflow.
 
+use alloc::vec::Vec;
+
 use crate::manifest::{Setting, StageSpec};
 use crate::stage::{Member, Settings};
 use crate::{Mesh, NodeId};
@@ -30,4 +32,23 @@ pub(crate) fn compute_share_limit(mesh: &Mesh, spec: &StageSpec, node: NodeId, i
         return Some(read_limit("maximum")?.min(demand.unwrap_or(f64::INFINITY)));
     }
     demand
+}
+
+/// Returns the `maximum` of the allocation stage `spec` that `input` states for `node`, and the highest one that the manifest
+/// allows any input to state.
+pub(crate) fn read_maximums(
+    mesh: &Mesh,
+    spec: &StageSpec,
+    node: NodeId,
+    input: Option<&[f64]>,
+) -> [Option<f64>; 2] {
+    let manifest = mesh.get_manifest();
+    let mut limits = Vec::from_iter(manifest.workflow.inputs.iter().map(|field| field.maximum));
+    for (index, maximum) in &manifest.devices[node.to_index()].input_maximums {
+        limits.get_mut(usize::from(*index)).into_iter().for_each(|limit| *limit = limit.min(*maximum));
+    }
+    [input, Some(&limits)].map(|values| {
+        let operand = Settings::new(mesh, spec).get_scalar_operand("maximum").ok()??;
+        Some(operand.read_scalar(&Member::new(node, values)).ok()?.value).filter(|value| *value > 0.0)
+    })
 }

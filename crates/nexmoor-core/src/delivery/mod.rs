@@ -29,7 +29,7 @@ pub use self::claims::{ClaimError, Delivery, DeliveryTime, Grant, MAX_CLAIM_ID_B
 pub use self::fetch::ReportFetch;
 pub use self::history::{HISTORY_TIME, MAX_HISTORY_BYTES};
 pub(crate) use self::history::{History, HistoryPage};
-pub(crate) use self::limit::compute_share_limit;
+pub(crate) use self::limit::{compute_share_limit, read_maximums};
 pub(crate) use self::placement::list_holders;
 pub use self::replica::{IndexPage, MAX_REPLICA_BYTES};
 pub(crate) use self::replica::{Replica, ReplicaChange};
@@ -43,6 +43,9 @@ pub(crate) use self::transfer::get_write_interval;
 use crate::manifest::Policy;
 use crate::storage::Store;
 use crate::time::Duration;
+
+/// A valve may deliver this multiple of the highest `maximum` in its inputs, which can state a demand instead of a capacity.
+const CAPACITY_FACTOR: f64 = 10.0;
 
 /// The state of this layer in one boot, under any manifest.
 #[derive(Default)]
@@ -83,9 +86,24 @@ impl Deliveries {
         has_changed
     }
 
+    /// Sets this device's capacity from the result of [`read_maximums`].
+    pub fn update_capacity(&mut self, store: &mut Store, [stated, planned]: [Option<f64>; 2]) {
+        let highest = &mut store.modify_accounts().highest_maximum;
+        *highest = highest.max(stated.unwrap_or(0.0));
+        let estimate = (*highest > 0.0).then_some(*highest * CAPACITY_FACTOR);
+        self.claims.capacity = estimate.into_iter().chain(planned).reduce(f64::min);
+    }
+
     /// Returns whether some entries have not reached the replicas.
     pub fn has_backlog(&self, store: &Store) -> bool {
         store.get_state().device.accounts.has_backlog()
+    }
+
+    /// Returns [`Delivery::is_replicated`] for the report of `claim_id`.
+    pub fn is_replicated(store: &Store, claim_id: &str) -> bool {
+        let accounts = &store.get_state().device.accounts;
+        claims::hash_claim_id(claim_id)
+            .is_ok_and(|id| accounts.find_receipt(id).is_some_and(|own| own.is_replicated))
     }
 
     /// Returns whether a client waits for a write.

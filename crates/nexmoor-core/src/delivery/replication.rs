@@ -6,7 +6,7 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::accounts::build_reports;
+use super::accounts::{NumberedEntry, build_reports};
 use super::collector::{Collector, get_closing_time, handle_sign_request, is_collecting};
 use super::placement::{get_batch_threshold, has_batches, list_holders};
 use super::transfer::{Transfer, collect_chunk, get_response_time, get_spread_time, send_acknowledgment};
@@ -98,6 +98,8 @@ pub(super) struct Replication {
     own: Option<OwnTransfer>,
     /// The consecutive transfers that have expired without an acknowledgment.
     failure_count: usize,
+    /// The highest sequence number in an acknowledged report. A ledger with that report knows which earlier ones it lacks.
+    announced_sequence: u64,
     /// Since when this device's next request has been due, without a pause.
     due_time: Option<Instant>,
     /// When the requests so far are within the rate limit.
@@ -226,10 +228,20 @@ impl Deliveries {
                 && last.entry.cycle == cycle
                 && matches!(last.entry.event, Event::Claimed { .. })
         });
-        let reports = build_reports(device, entries.into_iter());
-        let signed =
-            collect_chunk(reports.iter().map(|report| SignedReport::sign_report(environment, report)));
-        let last_sequence = reports[..signed.len()].last().map_or(0, |report| report.sequences.last);
+        let sign_entries = |entries: &[NumberedEntry]| {
+            let reports = build_reports(device, entries.iter().copied());
+            let signed =
+                collect_chunk(reports.iter().map(|report| SignedReport::sign_report(environment, report)));
+            (reports[..signed.len()].last().map_or(0, |report| report.sequences.last), signed)
+        };
+        let (mut last_sequence, mut signed) = sign_entries(&entries);
+        // A backlog of several requests begins with its last entry, so that no export takes a part of it for the whole.
+        if let Some(last) = entries.last().filter(|last| last.sequence > last_sequence)
+            && self.replication.announced_sequence <= last_sequence
+            && !self.is_retiring
+        {
+            (last_sequence, signed) = sign_entries(&[*last]);
+        }
         self.claims.signed_sequence = self.claims.signed_sequence.max(last_sequence);
         signed
     }
@@ -237,14 +249,17 @@ impl Deliveries {
     fn finish_own_transfer(&mut self, runtime: &mut Runtime, transfer: &OwnTransfer) {
         let (accounts, mut is_consecutive) = (runtime.store.modify_accounts(), true);
         for signed in transfer.get_reports() {
-            match signed {
-                SignedReport::Format1(signed) => accounts.mark_format1_replicated(&signed.report),
-                SignedReport::Device(packed, _) => {
-                    is_consecutive &= packed
-                        .unpack_report()
-                        .is_some_and(|report| accounts.mark_replicated(report.sequences))
+            for report in signed.unpack_reports().into_iter().flatten() {
+                if runtime.environment.mesh.get_node_count() > 1 {
+                    accounts.mark_receipts_replicated(&report.entries);
                 }
-                SignedReport::Batch(..) => {}
+                if let SignedReport::Format1(signed) = signed {
+                    accounts.mark_format1_replicated(&signed.report);
+                } else {
+                    is_consecutive &= accounts.mark_replicated(report.sequences);
+                    let announced = &mut self.replication.announced_sequence;
+                    *announced = report.sequences.last.max(*announced);
+                }
             }
         }
         // The attempts during an outage must not delay the backlog after it.

@@ -63,6 +63,11 @@ impl Event {
         if let Self::Delivered { volume, .. } = *self { volume } else { 0.0 }
     }
 
+    /// Returns whether only a device with a valve has this event. Such a device has an entry about each cycle that it runs in.
+    pub fn is_about_grant(&self) -> bool {
+        matches!(self, Self::Claimed { .. } | Self::Delivered { id: GRANT_ID, .. } | Self::Unclaimed)
+    }
+
     pub(super) fn is_well_formed(&self) -> bool {
         match *self {
             Self::Claimed { granted: volume, .. } | Self::Delivered { volume, .. } => {
@@ -275,15 +280,19 @@ impl SignedReport {
         }
     }
 
+    /// Returns the reports without verifying them, or `None` if they are malformed. They may lack their devices.
+    pub(super) fn unpack_reports(&self) -> Option<Vec<DeliveryReport>> {
+        match self {
+            Self::Format1(signed) => Some(Vec::from([signed.report.to_report()])),
+            Self::Device(PackedReport { bytes, .. }, _) | Self::Batch(ReportBatch { bytes, .. }, _) => {
+                Some(unpack_reports(bytes)?.into_iter().map(|(_, report)| report).collect())
+            }
+        }
+    }
+
     /// Returns the earliest cycle of its entries without verifying them, or `None` if they are malformed.
     pub(super) fn find_first_cycle(&self) -> Option<u64> {
-        let reports = match self {
-            Self::Format1(signed) => return signed.report.entries.iter().map(|entry| entry.cycle).min(),
-            Self::Device(PackedReport { bytes, .. }, _) | Self::Batch(ReportBatch { bytes, .. }, _) => {
-                unpack_reports(bytes)?
-            }
-        };
-        reports.iter().flat_map(|(_, report)| &report.entries).map(|entry| entry.cycle).min()
+        self.unpack_reports()?.iter().flat_map(|report| &report.entries).map(|entry| entry.cycle).min()
     }
 
     /// Returns whether `mesh` has the signers. A retired device, or a batch, needs the manifest of its time.

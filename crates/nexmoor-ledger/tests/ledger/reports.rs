@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
+use nexmoor_core::delivery::ReportError;
 use nexmoor_core::manifest::Medium;
+use nexmoor_core::wire::PartKey;
 use nexmoor_ledger::{Grouping, MissingReports, Recorder, export_csv};
 use nexmoor_processors::build_registry;
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
@@ -13,6 +15,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use crate::billing::{NOW, VALVE, deliver_water, read_device, record_interval, sum_volumes};
 use crate::fleet::create_options;
+use crate::offers::find_offer_time_s;
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_options, build_short_scenario};
 
@@ -341,23 +344,142 @@ fn known_issue_a_device_that_is_retired_while_it_is_cut_off_is_never_billed() {
     assert_eq!(sum_volumes(&file).delivered, 1.5, "the retired device is not billed");
 }
 
+/// The disk is lost one second after the first reply, or at once after the first one that states a second copy.
 #[test]
-#[should_panic(expected = "the confirmed report is not billed")]
-fn known_issue_a_disk_that_is_lost_before_the_next_binding_round_loses_its_report() {
-    let scenario = build_short_scenario(9, 4, 60.0).add_fault(FaultKind::WipeDisk, [VALVE.0], 61.0, 62.0);
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-    simulation.run_until(60.5);
-    simulation.report_delivery(VALVE, "outage", 0.5, NOW).unwrap().unwrap();
-    record_interval(&mut simulation, &file, 62.0, 239.0);
-    assert_eq!(sum_volumes(&file).delivered, 0.5, "the confirmed report is not billed");
+fn a_report_that_is_confirmed_as_replicated_outlasts_its_disk_and_no_other_is_confirmed_so() {
+    for waits_for_copy in [false, true] {
+        let (mut simulation, file) =
+            (Simulation::new(&build_short_scenario(9, 4, 60.0), 1).unwrap(), TemporaryLedger::new());
+        simulation.run_until(60.5);
+        let is_replicated = |simulation: &mut Simulation| {
+            simulation.report_delivery(VALVE, "outage", 0.5, NOW).unwrap().unwrap().is_replicated
+        };
+        while !is_replicated(&mut simulation) && waits_for_copy {
+            assert!(simulation.get_time_s() < 120.0, "the report is not replicated");
+            simulation.run_for(0.05);
+        }
+        let (is_confirmed, time_s) = (is_replicated(&mut simulation), simulation.get_time_s());
+        simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], time_s, time_s + 1.0)).unwrap();
+        record_interval(&mut simulation, &file, time_s + 1.0, 239.0);
+        assert_eq!([is_confirmed, sum_volumes(&file).delivered == 0.5], [waits_for_copy; 2]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the volume of a wrapped counter is accepted")]
-fn known_issue_a_volume_that_no_valve_can_deliver_is_accepted() {
+fn a_volume_that_no_valve_can_deliver_is_refused_and_can_be_corrected() {
     let mut simulation = Simulation::new(&build_short_scenario(9, 1, 60.0), 1).unwrap();
     simulation.run_until(20.0);
-    simulation.claim_cycle(VALVE, "id").unwrap().unwrap();
-    let reply = simulation.report_delivery(VALVE, "id", u32::MAX.into(), NOW).unwrap();
-    assert!(reply.is_err(), "the volume of a wrapped counter is accepted");
+    let granted = simulation.claim_cycle(VALVE, "id").unwrap().unwrap().granted;
+    let wrapped_m3 = f64::from(u32::MAX) / 1e3;
+    for (claim_id, volume) in [("id", u32::MAX.into()), ("id", u16::MAX.into()), ("outage", wrapped_m3)] {
+        let reply = simulation.report_delivery(VALVE, claim_id, volume, NOW).unwrap();
+        assert!(matches!(reply, Err(ReportError::ImpossibleVolume { .. })), "{volume}: {reply:?}");
+    }
+    simulation.report_delivery(VALVE, "id", granted * 10.0, NOW).unwrap().unwrap();
+}
+
+/// Records until `end_s`, and returns in order the distinct pairs of whether the export lacks a part of `total`, and whether it
+/// says so.
+fn list_export_states(
+    simulation: &mut Simulation,
+    (file, recorder): (&TemporaryLedger, &mut Recorder),
+    total: f64,
+    end_s: f64,
+) -> Vec<[bool; 2]> {
+    let mut states = Vec::new();
+    while simulation.get_time_s() < end_s {
+        states.push([sum_volumes(file).delivered < total, !find_missing_reports(file).is_empty()]);
+        record_until(simulation, recorder, simulation.get_time_s() + 1.0);
+    }
+    states.dedup();
+    states
+}
+
+#[test]
+fn an_export_is_incomplete_from_the_first_report_of_a_long_backlog_until_its_last() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 12, 60.0), 1).unwrap(), TemporaryLedger::new());
+    let mut recorder = file.create_recorder();
+    record_until(&mut simulation, &mut recorder, 20.0);
+    isolate_valve(&mut simulation, 100.0);
+    for index in 0..500 {
+        simulation.report_delivery(VALVE, &index.to_string(), 0.25, NOW).unwrap().unwrap();
+    }
+    while sum_volumes(&file).delivered == 0.0 && simulation.get_time_s() < 400.0 {
+        let time_s = simulation.get_time_s();
+        record_until(&mut simulation, &mut recorder, time_s + 1.0);
+    }
+    let states = list_export_states(&mut simulation, (&file, &mut recorder), 125.0, 700.0);
+    assert_eq!(states, [[true, true], [false, false]]);
+}
+
+/// Records the valve's first delivery of 1. It is then cut off until 400 s, with 2 of outage water on its disk.
+fn record_isolated_valve() -> (Simulation, TemporaryLedger, Recorder) {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 16, 60.0), 1).unwrap(), TemporaryLedger::new());
+    let mut recorder = file.create_recorder();
+    deliver_water(&mut simulation, VALVE, 20.0, Some(1.0));
+    record_until(&mut simulation, &mut recorder, 59.0);
+    isolate_valve(&mut simulation, 400.0);
+    record_until(&mut simulation, &mut recorder, 200.0);
+    simulation.report_delivery(VALVE, "outage", 2.0, NOW).unwrap().unwrap();
+    record_until(&mut simulation, &mut recorder, 399.0);
+    assert!(find_missing_reports(&file).is_empty());
+    (simulation, file, recorder)
+}
+
+/// The replicas reply with garbage, as if a cut-off minority held both copies.
+#[test]
+fn an_export_is_incomplete_while_a_present_valves_reports_are_overdue_and_they_are_fetched_from_it() {
+    let (mut simulation, file, mut recorder) = record_isolated_valve();
+    let mut record_without_replicas = |end_s| {
+        let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
+            if key.region == Some(PartKey::REPORT_REGION) {
+                bytes.clear()
+            }
+        };
+        let corrupt_holders = (0..9).map(NodeId).collect();
+        SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+            .record_until(&mut recorder, end_s);
+    };
+    record_without_replicas(440.0);
+    assert_eq!(Vec::from_iter(find_missing_reports(&file).devices), [VALVE.0.to_string()]);
+    record_without_replicas(900.0);
+    assert_eq!(sum_volumes(&file).delivered, 3.0);
+}
+
+#[test]
+fn a_valve_that_has_lost_its_disk_and_claims_no_more_does_not_keep_exports_incomplete() {
+    let (mut simulation, file, mut recorder) = record_isolated_valve();
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], 399.5, 401.0)).unwrap();
+    let states = list_export_states(&mut simulation, (&file, &mut recorder), 1.0, 900.0);
+    assert_eq!(states, [[false, false], [false, true], [false, false]]);
+}
+
+/// Every device has a valve. All fail at each time from before the decision of cycle 2 until after its offers, and none claims
+/// that cycle. The last one may never return.
+#[test]
+fn a_power_failure_in_the_binding_round_leaves_a_gap_only_if_a_valve_stays_silent() {
+    let scenario = build_short_scenario(9, 6, 60.0);
+    let offer_s = 120.0 + find_offer_time_s(&scenario, NodeId(0));
+    let mut state_counts = [[0; 2]; 2];
+    for (index, is_valve_lost) in (0..12).flat_map(|index| [(index, false), (index, true)]) {
+        let crash_s = offer_s - 0.05 * f64::from(index);
+        let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..8, crash_s, 179.0);
+        let return_s = if is_valve_lost { Fault::NEVER_S } else { 179.0 };
+        let scenario = scenario.add_fault(FaultKind::Crash, [VALVE.0], crash_s, return_s);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        for (time_s, node_count) in [(80.0, 9), (270.0, 9 - u32::from(is_valve_lost))] {
+            (0..node_count)
+                .for_each(|node| _ = deliver_water(&mut simulation, NodeId(node), time_s, Some(1.0)));
+        }
+        record_interval(&mut simulation, &file, 290.0, 350.0);
+        let verification = file.verify_against(&simulation).unwrap();
+        state_counts[usize::from(is_valve_lost)][0] += verification.gaps.len();
+        state_counts[usize::from(is_valve_lost)][1] += verification.gaps_without_result.len();
+    }
+    assert!(
+        state_counts.map(|counts| counts.map(|count| count > 0)) == [[false, true], [true, false]],
+        "{state_counts:?}"
+    );
 }

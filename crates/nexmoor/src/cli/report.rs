@@ -32,7 +32,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     context.print_result(&receipt, || {
         let claim =
             receipt.granted.map_or("without a claim".into(), |granted| format!("of {granted} granted"));
-        format!("stored {} {claim} in cycle {}", receipt.delivered, receipt.cycle)
+        let copies =
+            if receipt.is_replicated { "also on another device" } else { "so far on this device only" };
+        format!("stored {} {claim} in cycle {}, {copies}", receipt.delivered, receipt.cycle)
     })?;
     Ok(Outcome::Success)
 }

@@ -140,6 +140,23 @@ async fn concurrent_clients_get_one_grant_and_its_report_outlasts_its_device() {
 }
 
 #[tokio::test]
+async fn a_report_with_a_timeout_gets_a_200_only_once_another_device_has_it() {
+    let (mesh, mut agents) = start_mesh(4).await;
+    agents[..3].iter_mut().for_each(TestAgent::kill_process);
+    let send_report = |agent: &TestAgent, query: &str| {
+        let body = r#"{"claim_id": "outage", "delivered": 1, "age_s": 0}"#;
+        let reply = agent.post_json(&format!("/v1/deliveries{query}"), body);
+        (reply.status, reply.body.contains(r#""is_replicated":true"#))
+    };
+    assert_eq!(
+        ["", "?timeout_s=0.5"].map(|query| send_report(&agents[3], query)),
+        [(200, false), (202, false)]
+    );
+    (0..3).for_each(|index| agents[index] = mesh.start_agent(index));
+    assert!((0..30).any(|_| send_report(&agents[3], "?timeout_s=5") == (200, true)));
+}
+
+#[tokio::test]
 async fn a_retired_device_resumes_only_to_send_its_stored_report() {
     let (mesh, mut agents) = start_mesh(4).await;
     let grant = agents[3].client.claim_cycle(&create_request("last"), TIMEOUT).await.unwrap();
