@@ -76,6 +76,19 @@ impl AggregateSignature {
         Some(Self::from_point(&sum.to_signature()))
     }
 
+    /// Returns whether this is the sum of each key's signature on its own digest. Each pair costs about half a pairing.
+    pub fn verify_each(&self, pairs: &[(AggregationKey, Digest)]) -> bool {
+        record_work(Work::BlsVerification, pairs.len().div_ceil(2));
+        record_work(Work::BlsKeyDecompression, pairs.len());
+        let points: Option<Vec<_>> =
+            pairs.iter().map(|(key, _)| bls::PublicKey::uncompress(key.0.as_flattened()).ok()).collect();
+        let messages = Vec::from_iter(pairs.iter().map(|(_, digest)| &digest.0[..]));
+        points.zip(self.to_point()).is_some_and(|(keys, signature)| {
+            signature.aggregate_verify(true, &messages, CIPHERSUITE, &Vec::from_iter(&keys), false)
+                == BLST_SUCCESS
+        })
+    }
+
     /// Returns whether this is the sum of the signatures of all `keys` on `digest`.
     pub(super) fn verify(&self, keys: &[AggregationKey], digest: Digest) -> bool {
         record_work(Work::BlsVerification, 1);

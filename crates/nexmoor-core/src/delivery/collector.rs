@@ -1,4 +1,5 @@
-//! A collecting site's side: packs its shard's signed reports into one certified batch, and takes that to the replicas.
+//! A collecting site's side: packs its shard's signed reports into one batch, and takes that to the replicas. The
+//! batch has the sum of the devices' own BLS signatures. In a mesh without BLS keys, the site certifies it instead.
 //!
 //! Invariant: a device is acknowledged only once a replica has stored a batch with its reports. A collector stores nothing
 //! and starts each cycle empty, since the devices repeat what is not acknowledged.
@@ -11,7 +12,7 @@ use super::placement::get_batch_threshold;
 use super::report::{MAX_BATCH_ENTRY_COUNT, MAX_REPORT_ENTRY_COUNT, ReportBatch};
 use super::transfer::{Transfer, send_acknowledgment};
 use super::{DeliveryReport, ReportAction, ReportRequest, SignedReport};
-use crate::crypto::{Digest, encode_value};
+use crate::crypto::{AggregateSignature, Digest, encode_value};
 use crate::environment::Environment;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
@@ -49,11 +50,25 @@ fn verify_device_reports(
 ) -> Option<Vec<(NodeId, DeliveryReport)>> {
     (reports.len() <= max_entry_count).then_some(())?;
     let verify_report = |signed: &SignedReport| {
-        matches!(signed, SignedReport::Device(..)).then_some(())?;
+        match environment.mesh.get_manifest().has_aggregation_keys() {
+            true => matches!(signed, SignedReport::Aggregate(..)) && signed.unpack_reports()?.len() == 1,
+            false => matches!(signed, SignedReport::Device(..)),
+        }
+        .then_some(())?;
         signed.verify_reports(&environment.mesh, &*environment.verifier)?.pop()
     };
     let verified: Vec<_> = reports.iter().map(verify_report).collect::<Option<_>>()?;
     (count_entries(&verified) <= max_entry_count).then_some(verified)
+}
+
+/// Returns the sum of the signatures of `reports`, if each has a BLS signature.
+fn add_signatures(reports: &[SignedReport]) -> Option<AggregateSignature> {
+    let mut signatures = reports.iter().map(|signed| match signed {
+        SignedReport::Aggregate(_, signature) => Some(*signature),
+        _ => None,
+    });
+    let first = signatures.next()??;
+    signatures.try_fold(first, |sum, signature| sum.add_signature(&signature?))
 }
 
 fn count_entries(reports: &[(NodeId, DeliveryReport)]) -> usize {
@@ -69,7 +84,10 @@ pub(super) fn handle_sign_request(
     let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
     let shard = mesh.get_node_shard(verify_device_reports(environment, reports.get(..1)?, usize::MAX)?[0].0);
     let members = get_batch_threshold(mesh, shard).members;
-    (members.contains(&sender) && members.contains(&environment.node)).then_some(())?;
+    (!mesh.get_manifest().has_aggregation_keys()
+        && members.contains(&sender)
+        && members.contains(&environment.node))
+    .then_some(())?;
     let batch = ReportBatch::new(mesh, verify_device_reports(environment, reports, MAX_BATCH_ENTRY_COUNT)?)?;
     let vote = environment.sign_vote(batch.get_digest(mesh));
     runtime.send_reply(sender, &Item::Vote(vote));
@@ -120,8 +138,9 @@ impl Collector {
         self.follow_cycle(environment);
         let threshold = get_batch_threshold(&environment.mesh, environment.mesh.get_node_shard(sender));
         let can_certify = threshold.members.contains(&environment.node)
-            && threshold
-                .is_met(&environment.mesh, &transport.list_reachable(environment, &threshold.members));
+            && (environment.mesh.get_manifest().has_aggregation_keys()
+                || threshold
+                    .is_met(&environment.mesh, &transport.list_reachable(environment, &threshold.members)));
         let status = match self.submissions.get(&sender).filter(|submission| submission.id == id) {
             Some(Submission { state: SubmissionState::Replicated, .. }) => ConfirmationStatus::Done,
             _ if !can_certify => ConfirmationStatus::Unable,
@@ -169,8 +188,12 @@ impl Collector {
                 content.extend(verified);
             }
         }
-        let (batch, request) =
-            (ReportBatch::new(&mesh, content)?, ReportRequest { action: ReportAction::Sign, reports });
+        let batch = ReportBatch::new(&mesh, content)?;
+        if let Some(signature) = add_signatures(&reports) {
+            let signed = SignedReport::Aggregate(batch, signature);
+            return Some(BatchState::Replicating(Transfer::new(Vec::from([signed]), 0)));
+        }
+        let request = ReportRequest { action: ReportAction::Sign, reports };
         Some(BatchState::Certifying { digest: batch.get_digest(&mesh), batch, request: Arc::new(request) })
     }
 

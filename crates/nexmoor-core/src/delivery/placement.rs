@@ -17,7 +17,7 @@ pub(super) fn has_batches(mesh: &Mesh) -> bool {
     estimate_fetch_time(mesh) > mesh.get_policy().period / 8
 }
 
-/// Returns whose signatures certify a batch of `shard`. It is the planned collecting site, so the manifest alone verifies a
+/// Returns who collects the batches of `shard`, and certifies them in a mesh without BLS keys. It is the planned collecting site, so the manifest alone verifies a
 /// batch, also one of a cycle whose round no recorder has.
 pub(super) fn get_batch_threshold(mesh: &Mesh, shard: ZoneId) -> Threshold {
     Threshold::for_region_value(mesh, mesh.get_first_configuration().get_collecting_site(mesh, shard))

@@ -146,8 +146,9 @@ impl Deliveries {
         }
         let mesh = &environment.mesh;
         for signed in reports {
-            // Only a recorder can verify a report of a former manifest.
-            let owner = match signed.has_known_signers(mesh) {
+            // Only a recorder can verify a report of a former manifest, and has the time for a pairing for each device.
+            let owner = match signed.has_known_signers(mesh) && !matches!(signed, SignedReport::Aggregate(..))
+            {
                 true => signed
                     .verify_reports(mesh, &*environment.verifier)
                     .and_then(|reports| Some(reports.first()?.0)),
@@ -211,7 +212,7 @@ impl Deliveries {
     }
 
     /// Signs a chunk of the reports of an earlier release, or else of the entries after `sequence`.
-    fn sign_own_reports(&mut self, runtime: &Runtime, sequence: u64) -> Vec<SignedReport> {
+    fn sign_own_reports(&mut self, runtime: &Runtime, sequence: u64, is_direct: bool) -> Vec<SignedReport> {
         let (environment, accounts) = (&runtime.environment, &runtime.get_device_state().accounts);
         let device = get_key_prefix(&environment.mesh, environment.node);
         if accounts.has_format1_backlog() && sequence <= accounts.get_replicated_sequence() {
@@ -230,8 +231,10 @@ impl Deliveries {
         });
         let sign_entries = |entries: &[NumberedEntry]| {
             let reports = build_reports(device, entries.iter().copied());
-            let signed =
-                collect_chunk(reports.iter().map(|report| SignedReport::sign_report(environment, report)));
+            let signed = collect_chunk(reports.iter().map(|report| {
+                let row = if is_direct { None } else { SignedReport::sign_row(environment, report) };
+                row.unwrap_or_else(|| SignedReport::sign_report(environment, report))
+            }));
             (reports[..signed.len()].last().map_or(0, |report| report.sequences.last), signed)
         };
         let (mut last_sequence, mut signed) = sign_entries(&entries);
@@ -325,7 +328,8 @@ impl Deliveries {
         if !is_due || is_paused {
             self.replication.due_time = None;
         } else if self.poll_own_turn(runtime, is_direct) {
-            let (reports, environment) = (self.sign_own_reports(runtime, sequence), &runtime.environment);
+            let (reports, environment) =
+                (self.sign_own_reports(runtime, sequence, is_direct), &runtime.environment);
             self.replication.own = Some(if is_direct {
                 for signed in reports.iter().filter(|_| self.is_holder(runtime)) {
                     let owner = get_key_prefix(&mesh, environment.node);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::format1;
 use super::packing::{pack_reports, unpack_reports};
 use super::placement::get_batch_threshold;
-use crate::crypto::{Digest, Signature, Verifier};
+use crate::crypto::{AggregateSignature, Digest, Signature, Verifier};
 use crate::environment::Environment;
 use crate::manifest::Policy;
 use crate::time::Duration;
@@ -207,7 +207,7 @@ impl PackedReport {
     }
 }
 
-/// Each signer has verified that devices of its shard have signed these reports.
+/// The packed reports of some devices of one shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReportBatch {
     manifest_version: u32,
@@ -251,14 +251,22 @@ pub enum SignedReport {
     Format1(format1::SignedReport),
     /// One report with its device's signature.
     Device(PackedReport, Signature),
-    /// A shard's reports with the certificate of its planned collecting site.
+    /// A shard's reports with the certificate of its planned collecting site. It is valid only in a mesh without BLS keys.
     Batch(ReportBatch, Signatures),
+    /// A shard's reports with the sum of their own devices' BLS signatures, so that no other device can alter one.
+    Aggregate(ReportBatch, AggregateSignature),
 }
 
 /// Returns the [`KeyPrefix`] of `node`, which must be a device of `mesh`.
 pub fn get_key_prefix(mesh: &Mesh, node: NodeId) -> KeyPrefix {
     let key = &mesh.get_manifest().devices[node.to_index()].signing_key;
     core::array::from_fn(|index| key[index])
+}
+
+/// Returns what `node` signs for its `report` in a [`SignedReport::Aggregate`].
+fn compute_row_digest(mesh: &Mesh, node: NodeId, report: &DeliveryReport) -> Digest {
+    let content = (report.device, report.sequences, &report.entries);
+    Digest::compute("batch row", &(mesh.get_manifest().get_recovery_key(), node, content))
 }
 
 fn find_device(mesh: &Mesh, device: KeyPrefix) -> Option<NodeId> {
@@ -270,6 +278,15 @@ impl SignedReport {
         let packed = PackedReport::new(report);
         let signature = environment.sign_digest(packed.get_digest(&environment.mesh));
         Self::Device(packed, signature)
+    }
+
+    /// Returns this device's `report` as a batch that a collector can add to others, if the device has a BLS key.
+    pub(super) fn sign_row(environment: &Environment, report: &DeliveryReport) -> Option<Self> {
+        let (mesh, node, row) =
+            (&environment.mesh, environment.node, report.clone().remove_reported_grants());
+        mesh.get_manifest().has_aggregation_keys().then_some(())?;
+        let sum = environment.sign_vote(compute_row_digest(mesh, node, &row)).signatures.aggregate?;
+        Some(Self::Aggregate(ReportBatch::new(mesh, Vec::from([(node, row)]))?, sum.signature))
     }
 
     /// Returns the hash of the content and the signature.
@@ -284,7 +301,9 @@ impl SignedReport {
     pub(super) fn unpack_reports(&self) -> Option<Vec<DeliveryReport>> {
         match self {
             Self::Format1(signed) => Some(Vec::from([signed.report.to_report()])),
-            Self::Device(PackedReport { bytes, .. }, _) | Self::Batch(ReportBatch { bytes, .. }, _) => {
+            Self::Device(PackedReport { bytes, .. }, _)
+            | Self::Batch(ReportBatch { bytes, .. }, _)
+            | Self::Aggregate(ReportBatch { bytes, .. }, _) => {
                 Some(unpack_reports(bytes)?.into_iter().map(|(_, report)| report).collect())
             }
         }
@@ -300,7 +319,9 @@ impl SignedReport {
         match self {
             Self::Format1(signed) => find_device(mesh, signed.report.device).is_some(),
             Self::Device(packed, _) => find_device(mesh, packed.device).is_some(),
-            Self::Batch(batch, _) => batch.manifest_version == mesh.get_manifest().version,
+            Self::Batch(batch, _) | Self::Aggregate(batch, _) => {
+                batch.manifest_version == mesh.get_manifest().version
+            }
         }
     }
 
@@ -317,10 +338,26 @@ impl SignedReport {
             Self::Device(packed, signature) => (packed.unpack_report()?, packed.get_digest(mesh), signature),
             Self::Batch(batch, signatures) => {
                 let is_certified = self.has_known_signers(mesh)
+                    && !mesh.get_manifest().has_aggregation_keys()
                     && mesh.get_shards().contains(&batch.shard)
                     && get_batch_threshold(mesh, batch.shard).is_met(mesh, &signatures.list_signers())
                     && signatures.verify(mesh, verifier, batch.get_digest(mesh));
                 return is_certified.then(|| batch.unpack_reports(mesh))?;
+            }
+            Self::Aggregate(batch, signature) => {
+                let reports = self.has_known_signers(mesh).then(|| batch.unpack_reports(mesh))??;
+                let build_pair = |(node, report): &(NodeId, DeliveryReport)| {
+                    Some((
+                        mesh.get_manifest().get_vote_keys(*node)?.1?,
+                        compute_row_digest(mesh, *node, report),
+                    ))
+                };
+                let is_valid = match &reports.iter().map(build_pair).collect::<Option<Vec<_>>>()?[..] {
+                    [] => false,
+                    [(key, digest)] => verifier.verify_aggregate(&[*key], *digest, signature),
+                    pairs => signature.verify_each(pairs),
+                };
+                return is_valid.then_some(reports);
             }
         };
         let node = find_device(mesh, report.device)?;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::delivery::ReportError;
+use nexmoor_core::crypto::{SoftwareVerifier, decode_value};
+use nexmoor_core::delivery::{ReportError, SignedReport};
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::PartKey;
 use nexmoor_ledger::{Grouping, MissingReports, Recorder, export_csv};
@@ -88,6 +89,43 @@ fn a_fleets_deliveries_arrive_within_a_cycle_in_certified_batches_of_a_few_bytes
     assert_eq!(file.copy_and_alter(statement).verify_against(&simulation).unwrap().valid_report_count, 0);
 }
 
+/// Returns whether a ledger accepts a batch that its site has certified, in a fleet with or without BLS keys, after checking
+/// that it accepts the recorded one. The site's members can certify any content in that way.
+fn accepts_site_certificate(has_aggregation_keys: bool) -> bool {
+    let mut scenario = build_fleet_scenario(2);
+    scenario.deployment.aggregates_signatures = Some(has_aggregation_keys);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(25.0);
+    let total = deliver_fleet_water(&mut simulation);
+    record_interval(&mut simulation, &file, 25.0, 119.0);
+    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
+    let query = "SELECT content FROM delivery_signatures ORDER BY length(content) DESC LIMIT 1";
+    let content: Vec<u8> =
+        rusqlite::Connection::open(&file.path).unwrap().query_row(query, [], |row| row.get(0)).unwrap();
+    let (signed, mesh) = (decode_value::<SignedReport>(&content).unwrap(), simulation.get_mesh());
+    let shard = mesh.get_node_shard(signed.verify_reports(mesh, &SoftwareVerifier).unwrap()[0].0);
+    let (SignedReport::Batch(batch, _) | SignedReport::Aggregate(batch, _)) = signed else {
+        panic!("{signed:?} is no batch")
+    };
+    let members = &mesh.get_first_configuration().get_collecting_site(mesh, shard).members;
+    let signatures = simulation.get_plan().certify_statement(batch.clone(), members).signatures.clone();
+    let aggregate =
+        signatures.aggregate.iter().map(|sum| SignedReport::Aggregate(batch.clone(), sum.signature));
+    let mut forgeries = aggregate.chain([SignedReport::Batch(batch.clone(), signatures.clone())]);
+    forgeries.any(|forged| forged.verify_reports(mesh, &SoftwareVerifier).is_some())
+}
+
+#[test]
+fn a_whole_collecting_site_cannot_sign_for_the_devices_of_its_shard() {
+    assert!(!accepts_site_certificate(true));
+}
+
+#[test]
+#[should_panic(expected = "the site can sign for its shard")]
+fn known_issue_a_collecting_site_can_falsify_its_shards_bills_in_a_mesh_without_bls_keys() {
+    assert!(!accepts_site_certificate(false), "the site can sign for its shard");
+}
+
 fn sum_all_volumes(file: &TemporaryLedger) -> f64 {
     if file.open_ledger().find_latest_cycle().unwrap().is_some() { sum_volumes(file).delivered } else { 0.0 }
 }
@@ -106,7 +144,9 @@ fn new_reports_arrive_while_the_recorder_fills_a_gap_of_many_rounds() {
 
 #[test]
 fn a_shard_whose_planned_site_is_dead_sends_its_reports_with_their_own_signatures() {
-    let scenario = build_fleet_scenario(6);
+    let mut scenario = build_fleet_scenario(6);
+    // With BLS keys, one member of the site suffices.
+    scenario.deployment.aggregates_signatures = Some(false);
     let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
     let site =
         mesh.get_first_configuration().get_collecting_site(&mesh, mesh.get_shards()[1]).members.clone();
