@@ -52,7 +52,9 @@ impl Agent {
     pub(super) fn observe_cycle(&mut self) -> CycleView {
         let view = self.build_cycle_view();
         let Protocol { runtime, deliveries, .. } = &mut self.protocol;
-        if deliveries.observe_cycle(&mut runtime.store, &view) && deliveries.has_backlog(&runtime.store) {
+        if deliveries.observe_cycle(&mut runtime.store, &view, runtime.environment.mesh.get_policy())
+            && deliveries.has_backlog(&runtime.store)
+        {
             runtime.environment.request_pass();
         }
         view
@@ -123,7 +125,7 @@ impl Agent {
         runtime.environment.now = now;
         let mesh = &runtime.environment.mesh;
         let context = (mesh.get_manifest().version, mesh.get_policy(), runtime.environment.get_mesh_time());
-        deliveries.report_delivery(&mut runtime.store, context, (claim_id, volume), time)
+        deliveries.report_delivery(&mut runtime.store, context, now, (claim_id, volume), time)
     }
 
     /// Returns whether the agent remembers the report of `claim_id`, and another device has stored it.

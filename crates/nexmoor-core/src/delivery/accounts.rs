@@ -215,10 +215,10 @@ impl Accounts {
         self.list_entries(self.replicated_sequence.max(self.archived_sequence)).count() < MAX_ENTRY_COUNT
     }
 
-    /// Appends `entry` to the account of `boot`. Without room, it is omitted unless it is a delivery, which leaves its
-    /// cycle unconfirmed.
+    /// Appends `entry` to the account of `boot`. Without room, it is omitted unless it is about a delivery, which leaves
+    /// its cycle unconfirmed.
     pub(super) fn append_entry(&mut self, boot: [u8; 6], entry: Entry) {
-        if !matches!(entry.event, Event::Delivered { .. }) && !self.has_room() {
+        if !matches!(entry.event, Event::Delivered { .. } | Event::Redated { .. }) && !self.has_room() {
             return;
         }
         let previous_sequence = self.last_sequence;

@@ -12,6 +12,7 @@ mod history;
 mod limit;
 mod packing;
 mod placement;
+mod redating;
 mod replica;
 mod replication;
 mod report;
@@ -31,6 +32,7 @@ pub use self::history::{HISTORY_TIME, MAX_HISTORY_BYTES};
 pub(crate) use self::history::{History, HistoryPage};
 pub(crate) use self::limit::{compute_share_limit, read_maximums};
 pub(crate) use self::placement::list_holders;
+use self::redating::UncheckedDates;
 pub use self::replica::{IndexPage, MAX_REPLICA_BYTES};
 pub(crate) use self::replica::{Replica, ReplicaChange};
 use self::replication::Replication;
@@ -40,6 +42,7 @@ pub use self::report::{
 };
 pub use self::summary::{CycleDelivery, summarize_reports};
 pub(crate) use self::transfer::get_write_interval;
+use crate::Instant;
 use crate::manifest::Policy;
 use crate::storage::Store;
 use crate::time::Duration;
@@ -52,6 +55,7 @@ const CAPACITY_FACTOR: f64 = 10.0;
 pub(crate) struct Deliveries {
     claims: Claims,
     replication: Replication,
+    unchecked_dates: UncheckedDates,
     /// The store's revision that holds every claim and report. It is `None` at first, since the state that an agent starts
     /// from may not be durable.
     revision: Option<u64>,
@@ -72,18 +76,22 @@ impl Deliveries {
     /// Continues the boot of `predecessor`, which ran the previous manifest on another [`Store`].
     pub fn inherit_state(&mut self, predecessor: &mut Self, store: &mut Store) {
         self.claims = core::mem::take(&mut predecessor.claims);
+        self.unchecked_dates = core::mem::take(&mut predecessor.unchecked_dates);
         self.revision = predecessor.revision.map(|_| store.request_revision());
     }
 
     /// Follows the current cycle, and returns whether entries may have been added. Only a device with claims starts a write
     /// for that. On any other, the changes become durable with the next write, such as that of a reading.
-    pub fn observe_cycle(&mut self, store: &mut Store, view: &CycleView) -> bool {
+    pub fn observe_cycle(&mut self, store: &mut Store, view: &CycleView, policy: &Policy) -> bool {
         let accounts = store.modify_accounts();
         let has_changed = self.claims.observe_cycle(accounts, view);
-        if has_changed && accounts.latest_claim.is_some() {
+        let is_redated = self.unchecked_dates.correct_dates(accounts, self.claims.boot, view, policy);
+        if is_redated {
+            self.revision = Some(store.request_revision());
+        } else if has_changed && accounts.latest_claim.is_some() {
             store.request_revision();
         }
-        has_changed
+        has_changed || is_redated
     }
 
     /// Sets this device's capacity from the result of [`read_maximums`].
@@ -169,6 +177,7 @@ impl Deliveries {
         &mut self,
         store: &mut Store,
         (version, policy, mesh_time): (u32, &Policy, Duration),
+        now: Instant,
         (claim_id, volume): (&str, f64),
         time: DeliveryTime,
     ) -> Result<Poll<Delivery>, ReportError> {
@@ -179,6 +188,11 @@ impl Deliveries {
             (id, volume),
             time,
         )?;
+        if let (true, None, DeliveryTime::Age(age)) = (is_new, delivery.granted, time)
+            && let Some(last) = store.get_state().device.accounts.list_entries(0).last()
+        {
+            self.unchecked_dates.insert_delivery(last.entry, now, age);
+        }
         self.poll_durability(store, is_new, delivery, ReportError::WriteFailed)
     }
 }

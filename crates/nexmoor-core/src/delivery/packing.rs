@@ -19,6 +19,7 @@ const DELIVERED: u64 = 1;
 const UNCLAIMED: u64 = 2;
 const OFFERED: u64 = 3;
 const MISSED: u64 = 4;
+const REDATED: u64 = 5;
 
 fn write_rows<const N: usize>(rows: &[[u64; N]], bytes: &mut Vec<u8>) {
     pack_rows(&Vec::from_iter(rows.iter().map(Vec::from)), &vec![vec![0; N]; rows.len()], bytes);
@@ -52,6 +53,7 @@ pub(super) fn pack_reports(reports: &[(NodeId, DeliveryReport)]) -> Vec<u8> {
             let (mut kind, cycle_count, content) = match entry.event {
                 Event::Claimed { id, granted } => (CLAIMED, 0, Some((id, granted))),
                 Event::Delivered { id, volume } => (DELIVERED, 0, Some((id, volume))),
+                Event::Redated { id } => (REDATED, 0, Some((id, 0.0))),
                 Event::Unclaimed => (UNCLAIMED, 0, None),
                 Event::Offered => (OFFERED, 0, None),
                 Event::Missed { cycle_count } => (MISSED, cycle_count, None),
@@ -96,7 +98,9 @@ pub(super) fn unpack_reports(bytes: &[u8]) -> Option<Vec<(NodeId, DeliveryReport
     let entry_rows = read_rows::<7>(entry_count.try_into().ok()?, &mut bytes)?;
     let has_flag = |flags: u64, flag: u64| flags & (flag / ID_FLAG) != 0;
     let mut read_column = |flag, is_set| {
-        let rows = entry_rows.iter().filter(|row| row[0] <= DELIVERED && has_flag(row[1], flag) == is_set);
+        let rows = entry_rows.iter().filter(|row| {
+            matches!(row[0], CLAIMED | DELIVERED | REDATED) && has_flag(row[1], flag) == is_set
+        });
         Some(read_rows::<1>(rows.count(), &mut bytes)?.into_iter().flatten())
     };
     let (mut decimals, mut binaries, mut ids) =
@@ -113,6 +117,7 @@ pub(super) fn unpack_reports(bytes: &[u8]) -> Option<Vec<(NodeId, DeliveryReport
             let event = match kind {
                 CLAIMED => read_content().map(|(id, granted)| Event::Claimed { id, granted })?,
                 DELIVERED => read_content().map(|(id, volume)| Event::Delivered { id, volume })?,
+                REDATED => read_content().map(|(id, _)| Event::Redated { id })?,
                 UNCLAIMED => Event::Unclaimed,
                 OFFERED => Event::Offered,
                 MISSED => Event::Missed { cycle_count: cycle_count.try_into().ok()? },

@@ -55,6 +55,8 @@ pub enum Event {
     /// This boot has run through `cycle_count` cycles, and has offered no allocation in them, since it lacked their
     /// results or accused a neighbor. In a workflow without an allocation, it has offered no stage.
     Missed { cycle_count: u16 },
+    /// The outage water with `id` has not flowed at this entry's time. The next entry states it with its true time.
+    Redated { id: ClaimHash },
 }
 
 impl Event {
@@ -74,7 +76,7 @@ impl Event {
                 (0.0..=MAX_VOLUME).contains(&volume)
             }
             Self::Missed { cycle_count } => (1..=MAX_MISSED_COUNT).contains(&cycle_count),
-            Self::Unclaimed | Self::Offered => true,
+            Self::Unclaimed | Self::Offered | Self::Redated { .. } => true,
         }
     }
 }
@@ -100,7 +102,7 @@ impl Entry {
     pub fn apply_schedule(self, policy: &Policy) -> Option<Self> {
         let find_cycle = |time_ms| policy.locate_cycle(Duration::from_millis(time_ms)).0;
         match self.event {
-            Event::Delivered { .. } if self.start_ms == self.end_ms => {
+            Event::Delivered { .. } | Event::Redated { .. } if self.start_ms == self.end_ms => {
                 Some(Self { cycle: find_cycle(self.start_ms), ..self })
             }
             Event::Missed { .. } => {

@@ -2,7 +2,8 @@
 //!
 //! Invariant: the result depends neither on the order of the reports nor on repetitions.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use super::report::GRANT_ID;
 use super::{ClaimHash, DeliveryReport, Entry, Event};
@@ -32,8 +33,15 @@ pub fn summarize_reports<'a>(
     // The granted and the delivered volume of each claim.
     let mut claims = BTreeMap::<(u64, ClaimHash), [Option<f64>; 2]>::new();
     let raise_volume = |held: &mut Option<f64>, volume: f64| *held = Some(volume.max(held.unwrap_or(0.0)));
-    for entry @ &Entry { cycle, event, .. } in reports.into_iter().flat_map(|report| &report.entries) {
+    let entries = Vec::from_iter(reports.into_iter().flat_map(|report| &report.entries));
+    let redated = BTreeSet::from_iter(entries.iter().filter_map(|entry| match entry.event {
+        Event::Redated { id } => Some((id, entry.start_ms)),
+        _ => None,
+    }));
+    for entry @ &Entry { cycle, event, start_ms, .. } in entries {
         match event {
+            Event::Redated { .. } => {}
+            Event::Delivered { id, .. } if redated.contains(&(id, start_ms)) => {}
             Event::Claimed { id, granted } => {
                 raise_volume(&mut claims.entry((cycle, id)).or_default()[0], granted)
             }

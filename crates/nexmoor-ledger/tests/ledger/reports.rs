@@ -317,6 +317,52 @@ fn outage_water_is_billed_by_its_time_after_a_change_of_period_and_blocks_no_lat
     assert_eq!(list_volumes(&file, VALVE, 7), [0.0, 0.0, 0.0, 0.5, 0.5, 0.0, 2.0]);
 }
 
+/// The valve's clock is wrong by `offset_s` while it is cut off. It reports outage water in cycles 1 and 2, and may restart
+/// before it returns. Returns its volumes in the first nine cycles, of which it claims the last.
+fn bill_misdated_water(offset_s: f64, has_restart: bool) -> Vec<f64> {
+    let mut scenario = build_short_scenario(9, 12, 60.0).add_fault(
+        FaultKind::ClockJump { offset_s },
+        [VALVE.0],
+        40.0,
+        190.0,
+    );
+    if has_restart {
+        scenario = scenario.add_fault(FaultKind::Crash, [VALVE.0], 170.0, 171.0);
+    }
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(30.0);
+    isolate_valve(&mut simulation, 200.0);
+    // A running agent would keep the mesh's time.
+    simulation.inject_fault(&Fault::new(FaultKind::Crash, [VALVE.0], 45.0, 46.0)).unwrap();
+    for (time_s, volume) in [(100.0, 0.5), (160.0, 0.25)] {
+        simulation.run_until(time_s);
+        simulation.report_delivery(VALVE, &time_s.to_string(), volume, NOW).unwrap().unwrap();
+    }
+    simulation.run_until(510.0);
+    if simulation.claim_cycle(VALVE, "claim").unwrap().is_ok() {
+        simulation.report_delivery(VALVE, "claim", 2.0, NOW).unwrap().unwrap();
+    }
+    record_interval(&mut simulation, &file, 510.0, 719.0);
+    let volumes = list_volumes(&file, VALVE, 9);
+    assert_eq!(volumes.iter().sum::<f64>(), sum_volumes(&file).delivered);
+    volumes
+}
+
+const REDATED_VOLUMES: [f64; 9] = [0.0, 0.5, 0.25, 0.0, 0.0, 0.0, 0.0, 0.0, 2.0];
+
+#[test]
+fn outage_water_under_a_wrong_clock_is_billed_in_its_true_cycle_and_blocks_no_later_claim() {
+    for offset_s in [360.0, 86_400.0, -86_400.0] {
+        assert_eq!(bill_misdated_water(offset_s, false), REDATED_VOLUMES, "offset_s = {offset_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the water is misdated")]
+fn known_issue_outage_water_under_a_wrong_clock_stays_misdated_after_a_restart() {
+    assert_eq!(bill_misdated_water(360.0, true), REDATED_VOLUMES, "the water is misdated");
+}
+
 #[test]
 fn water_of_a_cycle_without_a_round_is_billed_to_the_farm_that_its_device_had_then() {
     let scenario = build_short_scenario(9, 10, 60.0).add_fault(FaultKind::Pause, 0..8, 60.0, 180.5);

@@ -1,0 +1,17 @@
+# Outage water under a wrong clock was billed in the wrong period (K26)
+
+A review of the manual found this. A cut-off device dates outage water by its own clock. If that was ahead, the water was billed in a later cycle, and the agent refused the claim of that cycle.
+
+## Fix
+
+The agent remembers the monotonic time of each such report. Its next binding round confirms the mesh time, and so gives the true time of the water. If that differs by over a period, it appends a `Redated` entry, which cancels the first one, and the delivery with its true time.
+
+Rewriting the entry was rejected. A replica on the cut-off side may already hold it, and the ledger would then bill it in both cycles. The pair of entries gives the same bill in any order of arrival.
+
+## Test
+
+`outage_water_under_a_wrong_clock_is_billed_in_its_true_cycle_and_blocks_no_later_claim`.
+
+## What remains
+
+No clock measures the time across a restart, and the wall clock may have been set during it. So the water of an earlier boot keeps its date: `known_issue_outage_water_under_a_wrong_clock_stays_misdated_after_a_restart`.
