@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use nexmoor_core::delivery::is_report_frame;
 use nexmoor_core::link::is_initiation;
 use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId, Round};
 use nexmoor_upgrade::is_channel_frame;
@@ -210,6 +211,9 @@ impl Driver {
         for _ in 0..MAX_DATAGRAMS_PER_PASS {
             let now = self.get_now();
             match self.links.receive_frame(buffer, |frame| self.agent.identify_neighbor(now, frame)) {
+                Ok((senders, byte_count)) if senders.is_empty() && is_report_frame(&buffer[..byte_count]) => {
+                    self.agent.handle_report_frame(self.get_now(), &buffer[..byte_count]);
+                }
                 Ok((senders, _)) if senders.is_empty() => self.counters.ignored_datagrams += 1,
                 // The process may pause at any point, and the age of a value rests on a time after its frame's arrival.
                 Ok((senders, byte_count)) => {

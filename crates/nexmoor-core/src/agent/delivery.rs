@@ -60,6 +60,24 @@ impl Agent {
         view
     }
 
+    /// Prepares the next report frame, if this device's deliveries get no acknowledgment.
+    pub(super) fn advance_report_frames(&mut self) {
+        let Protocol { runtime, deliveries, archive, .. } = &mut self.protocol;
+        let slots = &self.slots;
+        self.report_frames.advance_sending(runtime, (deliveries, archive), || {
+            let neighbors = slots.neighbors.iter().enumerate();
+            neighbors.filter(|(index, _)| !slots.links.is_responsive(*index)).map(|(_, node)| *node).collect()
+        });
+    }
+
+    /// Handles a frame for which [`is_report_frame`](crate::delivery::is_report_frame) holds, from any sender.
+    pub fn handle_report_frame(&mut self, now: Instant, frame: &[u8]) {
+        self.run_protocol(now, |agent| {
+            let Protocol { runtime, archive, .. } = &mut agent.protocol;
+            agent.report_frames.handle_frame(&mut runtime.environment, archive, frame);
+        });
+    }
+
     /// Returns the most that the latest stored input allows, or `None` if the binding round does not count that input
     /// and the workflow states no limit for it.
     fn compute_claim_limit(&self) -> Option<f64> {

@@ -42,7 +42,7 @@ pub(crate) struct Archive {
     capture: RoundCapture,
     pub binding: BindingLog,
     pub replica: Replica,
-    history: History,
+    pub history: History,
     /// The running manifest, and whether the driver has taken it.
     running_manifest: Option<(Arc<SignedManifest>, bool)>,
     /// Oldest first, each with its expiry.
@@ -203,8 +203,12 @@ impl Archive {
             return Some(encode_value(&self.replica.read_index_page(key.cycle, schedule)).into());
         }
         if key.region == Some(PartKey::HISTORY_REGION) {
-            let reports =
-                self.history.sign_reports(environment, &runtime.get_device_state().accounts, key.cycle);
+            let reports = self.history.sign_reports(
+                environment,
+                &runtime.get_device_state().accounts,
+                key.cycle,
+                usize::MAX,
+            );
             return Some(encode_value(&reports).into());
         }
         if key.region == Some(PartKey::REPORT_REGION) {

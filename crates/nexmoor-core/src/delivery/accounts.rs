@@ -206,6 +206,12 @@ impl Accounts {
         self.replicated_sequence < self.last_sequence || self.has_format1_backlog()
     }
 
+    /// Returns whether the backlog may hold a delivery that a client has reported.
+    pub(super) fn has_unreplicated_delivery(&self) -> bool {
+        self.has_backlog()
+            && self.receipts.iter().any(|receipt| receipt.delivered.is_some() && !receipt.is_replicated)
+    }
+
     pub(super) fn has_format1_backlog(&self) -> bool {
         !self.format1_accounts.is_empty()
     }

@@ -48,13 +48,14 @@ struct Holder {
     checked_s: Option<f64>,
     /// The `request_s` of the latest page that was the last one.
     finished_s: Option<f64>,
-    /// The Unix time of the first failure since the latest valid index.
+    /// The Unix time of the first failure since the holder last supplied a report or finished a page. An index does not count,
+    /// or a holder that lists a report and withholds it would keep its backlog for ever.
     failure_s: Option<f64>,
 }
 
 impl Holder {
     fn finish_page(&mut self, is_last: bool) {
-        self.step = Step::Idle;
+        (self.step, self.failure_s) = (Step::Idle, None);
         if is_last {
             (self.checked_s, self.finished_s, self.backlog_cycle) = (self.request_s, self.request_s, None);
         }
@@ -75,7 +76,6 @@ impl Holder {
     fn handle_index(&mut self, unix_s: f64, page: Option<IndexPage>) {
         let is_valid = |page: &IndexPage| page.entries.is_sorted_by(|first, second| first.0 < second.0);
         let Some(page) = page.filter(is_valid) else { return self.abandon_page(unix_s) };
-        self.failure_s = None;
         if self.generation.replace(page.generation) != Some(page.generation) && self.cursor.is_some() {
             self.cursor = None;
         } else {
@@ -225,6 +225,7 @@ impl ReportFetch {
                 let id = signed.get_id();
                 if requested.iter().any(|(_, other)| *other == id) && self.mark_known(id) {
                     reports.push(signed);
+                    holder.failure_s = None;
                 }
             }
             if !requested.drain(..).all(|(_, id)| self.known_ids.contains(&id)) {

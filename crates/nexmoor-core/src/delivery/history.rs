@@ -88,12 +88,13 @@ impl History {
         pages.map(|(_, page)| page.clone()).collect()
     }
 
-    /// Returns about a chunk of signed reports, with the first entries after `sequence` that this device has.
+    /// Returns about a chunk of signed reports, with the first `max_entry_count` entries after `sequence` that this device has.
     pub fn sign_reports(
         &self,
         environment: &Environment,
         accounts: &Accounts,
         mut sequence: u64,
+        max_entry_count: usize,
     ) -> Vec<SignedReport> {
         let paged = self.pages.range(sequence.saturating_add(1)..).flat_map(|(_, page)| page.list_entries());
         let entries = paged.chain(accounts.list_final_entries(sequence)).filter(|numbered| {
@@ -101,7 +102,9 @@ impl History {
             sequence = sequence.max(numbered.sequence);
             is_new
         });
-        let reports = build_reports(get_key_prefix(&environment.mesh, environment.node), entries).into_iter();
+        let reports =
+            build_reports(get_key_prefix(&environment.mesh, environment.node), entries.take(max_entry_count))
+                .into_iter();
         collect_chunk(
             reports.map(|report| SignedReport::sign_report(environment, &report.remove_reported_grants())),
         )

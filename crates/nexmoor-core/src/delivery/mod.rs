@@ -6,6 +6,7 @@
 mod accounts;
 mod claims;
 mod collector;
+mod fallback;
 mod fetch;
 pub mod format1;
 mod history;
@@ -27,6 +28,8 @@ pub(crate) use self::accounts::Accounts;
 use self::claims::Claims;
 pub(crate) use self::claims::{Allocation, CycleView, get_cycle_bounds_ms};
 pub use self::claims::{ClaimError, Delivery, DeliveryTime, Grant, MAX_CLAIM_ID_BYTES, ReportError};
+pub(crate) use self::fallback::ReportFrames;
+pub use self::fallback::is_report_frame;
 pub use self::fetch::ReportFetch;
 pub use self::history::{HISTORY_TIME, MAX_HISTORY_BYTES};
 pub(crate) use self::history::{History, HistoryPage};

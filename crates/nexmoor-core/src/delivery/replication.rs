@@ -99,7 +99,7 @@ pub(super) struct Replication {
     /// The consecutive transfers that have expired without an acknowledgment.
     failure_count: usize,
     /// The highest sequence number in an acknowledged report. A ledger with that report knows which earlier ones it lacks.
-    announced_sequence: u64,
+    pub announced_sequence: u64,
     /// Since when this device's next request has been due, without a pause.
     due_time: Option<Instant>,
     /// When the requests so far are within the rate limit.

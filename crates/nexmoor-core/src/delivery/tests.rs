@@ -80,8 +80,12 @@ fn write_history(
 fn read_history(history: &History, environment: &Environment, accounts: &Accounts) -> Vec<DeliveryReport> {
     let mut reports: Vec<DeliveryReport> = Vec::new();
     loop {
-        let signed =
-            history.sign_reports(environment, accounts, reports.last().map_or(0, |last| last.sequences.last));
+        let signed = history.sign_reports(
+            environment,
+            accounts,
+            reports.last().map_or(0, |last| last.sequences.last),
+            usize::MAX,
+        );
         if signed.is_empty() {
             return reports;
         }

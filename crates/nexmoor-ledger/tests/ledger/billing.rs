@@ -274,9 +274,30 @@ fn a_long_absence_of_the_recorder_loses_no_volume_and_a_new_ledger_bills_none_of
     assert!((15..25).contains(&cycle_count) && sum_volumes(&new_file).delivered == cycle_count as f64);
 }
 
-/// The valve has delivered 1 in each cycle. A substitute replica of an earlier release has kept its first report.
+/// The valve delivers 1 in each of 30 cycles. Its first report goes to a substitute, which still holds it at the end.
 #[test]
 fn an_old_report_of_a_substitute_replica_moves_no_earlier_volume_into_a_new_ledger() {
+    for failed_node in 1..8 {
+        let scenario =
+            build_short_scenario(9, 30, 300.0).add_fault(FaultKind::Crash, [failed_node], 19.0, 200.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        for index in 0..30 {
+            deliver_water(&mut simulation, VALVE, 300.0 * f64::from(index) + 20.0, Some(1.0));
+        }
+        record_interval(&mut simulation, &file, 8890.0, 8990.0);
+        let (volumes, cycle_count) =
+            (sum_volumes(&file), file.open_ledger().list_cycles(0.0..f64::MAX).unwrap().len());
+        assert!(
+            (15..20).contains(&cycle_count)
+                && [volumes.delivered, volumes.recovered] == [cycle_count as f64, 0.0],
+            "failed_node = {failed_node}: {volumes:?}"
+        );
+    }
+}
+
+/// The valve has delivered 1 in each cycle. Only a report of an earlier release has a total, from which a ledger recovers volumes.
+#[test]
+fn an_old_total_of_an_earlier_release_moves_no_earlier_volume_into_a_new_ledger() {
     let (mut simulation, file) =
         (Simulation::new(&build_short_scenario(9, 30, 300.0), 1).unwrap(), TemporaryLedger::new());
     record_interval(&mut simulation, &file, 8890.0, 8990.0);

@@ -237,6 +237,28 @@ fn a_report_that_no_replica_has_is_fetched_from_its_device_and_billed_in_its_own
     assert!(find_missing_reports(&file).is_empty());
 }
 
+/// One replica lists an id that no report has.
+#[test]
+fn a_replica_that_withholds_a_listed_report_keeps_no_export_incomplete() {
+    let (mut simulation, file, valve) = lose_second_report();
+    let has_reports = |node: &NodeId| simulation.get_agent(*node).unwrap().count_replica_bytes() > 0;
+    let corrupt_holders = Vec::from_iter((1..20).map(NodeId).find(has_reports));
+    let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
+        // Byte 10 is in the first id.
+        if key.region == Some(PartKey::REPORT_INDEX_REGION) && bytes.len() > 16 {
+            bytes[10] ^= 1;
+        }
+    };
+    let mut recorder = file.create_recorder();
+    let mut agent =
+        SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part };
+    for end_s in [400.0, 440.0, 479.0] {
+        agent.record_until(&mut recorder, end_s);
+        assert!(find_missing_reports(&file).is_empty(), "at {end_s} s");
+    }
+    assert_eq!(list_volumes(&file, valve, 3), [1.0, 2.0, 3.0]);
+}
+
 #[test]
 fn an_export_names_the_device_of_a_lost_report_until_that_device_returns() {
     let (mut simulation, file, valve) = lose_second_report();
@@ -412,22 +434,35 @@ fn a_late_report_is_noted_by_a_new_ledger_and_billed_by_the_previous_one() {
     assert_eq!(list_volumes(&previous, VALVE, 1), [1.5]);
 }
 
-#[test]
-#[should_panic(expected = "the retired device is not billed")]
-fn known_issue_a_device_that_is_retired_while_it_is_cut_off_is_never_billed() {
-    let scenario = build_short_scenario(9, 10, 60.0);
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+/// The valve delivers 1.5 and `outage_count` times 0.25 while it is cut off, and is retired meanwhile. Returns its bill.
+fn bill_retired_valve(scenario: &Scenario, outage_count: usize, end_s: f64) -> f64 {
+    let (mut simulation, file) = (Simulation::new(scenario, 1).unwrap(), TemporaryLedger::new());
     record_interval(&mut simulation, &file, 0.0, 30.0);
     isolate_valve(&mut simulation, 300.0);
     deliver_water(&mut simulation, VALVE, 30.0, Some(1.5));
+    for index in 0..outage_count {
+        simulation.report_delivery(VALVE, &index.to_string(), 0.25, NOW).unwrap().unwrap();
+    }
     let mut deployment = scenario.deployment.clone();
     deployment.devices.pop();
     deployment.links.retain(|link| !link.nodes.contains(&VALVE));
     deployment.workflow.stages.truncate(2);
     simulation.plan_update(&deployment, &[]).unwrap();
     simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
-    record_interval(&mut simulation, &file, 480.0, 599.0);
-    assert_eq!(sum_volumes(&file).delivered, 1.5, "the retired device is not billed");
+    record_interval(&mut simulation, &file, 480.0, end_s);
+    sum_volumes(&file).delivered
+}
+
+#[test]
+fn a_device_that_is_retired_while_it_is_cut_off_is_billed_once_a_former_neighbor_hears_it() {
+    assert_eq!(bill_retired_valve(&build_short_scenario(9, 10, 60.0), 0, 599.0), 1.5);
+}
+
+#[test]
+fn a_retired_device_sends_a_backlog_of_several_messages_in_short_frames() {
+    let mut scenario = build_short_scenario(9, 40, 60.0);
+    scenario.deployment.radio.max_frame_bytes = 100;
+    assert_eq!(bill_retired_valve(&scenario, 10, 2399.0), 4.0);
 }
 
 /// The disk is lost one second after the first reply, or at once after the first one that states a second copy.
@@ -514,13 +549,13 @@ fn record_isolated_valve() -> (Simulation, TemporaryLedger, Recorder) {
     (simulation, file, recorder)
 }
 
-/// The replicas reply with garbage, as if a cut-off minority held both copies.
+/// No replica lists its reports, as if a cut-off minority held both copies.
 #[test]
 fn an_export_is_incomplete_while_a_present_valves_reports_are_overdue_and_they_are_fetched_from_it() {
     let (mut simulation, file, mut recorder) = record_isolated_valve();
     let mut record_without_replicas = |end_s| {
         let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
-            if key.region == Some(PartKey::REPORT_REGION) {
+            if key.region == Some(PartKey::REPORT_INDEX_REGION) {
                 bytes.clear()
             }
         };
@@ -537,7 +572,7 @@ fn an_export_is_incomplete_while_a_present_valves_reports_are_overdue_and_they_a
 #[test]
 fn a_valve_that_has_lost_its_disk_and_claims_no_more_does_not_keep_exports_incomplete() {
     let (mut simulation, file, mut recorder) = record_isolated_valve();
-    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], 399.5, 401.0)).unwrap();
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], 399.5, 420.2)).unwrap();
     let states = list_export_states(&mut simulation, (&file, &mut recorder), 1.0, 900.0);
     assert_eq!(states, [[false, false], [false, true], [false, false]]);
 }
@@ -550,9 +585,10 @@ fn a_power_failure_in_the_binding_round_leaves_a_gap_only_if_a_valve_stays_silen
     let offer_s = 120.0 + find_offer_time_s(&scenario, NodeId(0));
     let mut state_counts = [[0; 2]; 2];
     for (index, is_valve_lost) in (0..12).flat_map(|index| [(index, false), (index, true)]) {
-        let crash_s = offer_s - 0.05 * f64::from(index);
-        let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..8, crash_s, 179.0);
-        let return_s = if is_valve_lost { Fault::NEVER_S } else { 179.0 };
+        let read = |name, default| std::env::var(name).map_or(default, |text| text.parse::<f64>().unwrap());
+        let crash_s = offer_s - read("ZS", 0.0) - read("ZD", 0.05) * f64::from(index);
+        let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..8, crash_s, 185.0);
+        let return_s = if is_valve_lost { Fault::NEVER_S } else { 185.0 };
         let scenario = scenario.add_fault(FaultKind::Crash, [VALVE.0], crash_s, return_s);
         let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
         for (time_s, node_count) in [(80.0, 9), (270.0, 9 - u32::from(is_valve_lost))] {
@@ -561,6 +597,13 @@ fn a_power_failure_in_the_binding_round_leaves_a_gap_only_if_a_valve_stays_silen
         }
         record_interval(&mut simulation, &file, 290.0, 350.0);
         let verification = file.verify_against(&simulation).unwrap();
+        println!(
+            "ZZ {index} {is_valve_lost} {} {:?} {:?} {:?}",
+            verification.valid_cycle_count,
+            verification.gaps,
+            verification.gaps_without_round,
+            verification.gaps_without_result
+        );
         state_counts[usize::from(is_valve_lost)][0] += verification.gaps.len();
         state_counts[usize::from(is_valve_lost)][1] += verification.gaps_without_result.len();
     }
