@@ -25,7 +25,7 @@ pub enum GapState {
     /// The certificates prove that the mesh had no binding round, so nothing was handed out.
     NoRound,
     /// A quorum of the devices state that no allocation reached them, and none states an offer or a claim, and no valve
-    /// is silent. This follows a round that a manifest switch or a power failure has ended.
+    /// is silent. This follows a round that a manifest switch has ended.
     NoResult,
     /// The mesh may have had a binding round with a result.
     NotRecorded,
@@ -176,14 +176,14 @@ impl<'a> Span<'a> {
         first.max(self.cycles.start)..end.min(self.cycles.end)
     }
 
-    /// Returns the meshes before and after `cycles`, if the ledger has both and some report about those cycles or the previous one.
+    /// Returns the meshes before and after `cycles`, if the ledger has both and some report about those cycles.
     fn read_reporting_meshes(
         &self,
         ledger: &mut Ledger,
         cycles: &Range<u64>,
     ) -> Result<Option<[Arc<Mesh>; 2]>, LedgerError> {
         let [Some(previous), Some(next)] = self.neighbors else { return Ok(None) };
-        if !ledger.has_reports(&(previous.cycle.min(cycles.start)..cycles.end))? {
+        if !ledger.has_reports(cycles)? {
             return Ok(None);
         }
         Ok(Some([
@@ -211,10 +211,9 @@ impl<'a> Span<'a> {
                 let proof = indexes
                     .as_ref()
                     .and_then(|indexes| log.prove_roundless(cycle, indexes, self.neighbors[0]));
-                let position = (cycle, cycle == self.cycles.start);
                 let state = match &meshes {
                     _ if proof.is_some() => GapState::NoRound,
-                    Some([earlier, later]) if log.ledger.is_cycle_missed(position, [earlier, later])? => {
+                    Some([earlier, later]) if log.ledger.is_cycle_missed(cycle, [earlier, later])? => {
                         GapState::NoResult
                     }
                     _ => GapState::NotRecorded,

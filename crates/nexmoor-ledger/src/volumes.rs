@@ -268,36 +268,29 @@ impl Ledger {
         Ok(cycles.into_iter().map(|cycle| (cycle, get_start_s(cycle))).collect())
     }
 
-    /// Returns whether no device states an offer of `cycle`, and a quorum of those in both meshes had none. Each active valve
-    /// must be known to have no grant, since no allocation bounds its water. `follows_round` says that the cycle before it is
-    /// recorded, so that a power failure may have ended its round, after which no device states anything.
+    /// Returns whether no device states an offer of `cycle`, and a quorum of those in both meshes state that they had none.
+    /// Each active valve must be known to have no grant, since no recorded allocation bounds its water.
     pub(crate) fn is_cycle_missed(
         &self,
-        (cycle, follows_round): (u64, bool),
+        cycle: u64,
         [earlier, later]: [&Mesh; 2],
     ) -> Result<bool, LedgerError> {
         let statements = self.read_statements(cycle)?;
-        if (statements.is_empty() && !follows_round)
-            || statements.values().any(|own| own.delivery.is_offered == Some(true))
-        {
+        if statements.is_empty() || statements.values().any(|own| own.delivery.is_offered == Some(true)) {
             return Ok(false);
         }
-        let (mut device_count, mut missed_count) = (0, 0);
-        for (node, later_node) in
-            earlier.get_nodes().zip(earlier.get_manifest().map_nodes(later.get_manifest()))
-        {
-            let key = get_key_prefix(earlier, node);
-            let delivery = statements.get(&key).map(|own| own.delivery).unwrap_or_default();
-            let has_missed = delivery.is_offered == Some(false)
-                || (!delivery.is_unclaimed
-                    && self.has_skipped_cycle(key, cycle)?
-                    && self.was_valve_active(key, cycle)?);
-            if !has_missed && !delivery.is_unclaimed && self.was_valve_active(key, cycle)? {
+        for key in earlier.get_nodes().map(|node| get_key_prefix(earlier, node)) {
+            let is_unclaimed = statements.get(&key).is_some_and(|own| own.delivery.is_unclaimed);
+            if !is_unclaimed && self.was_valve_active(key, cycle)? && !self.has_skipped_cycle(key, cycle)? {
                 return Ok(false);
             }
-            device_count += usize::from(later_node.is_some());
-            missed_count += usize::from(later_node.is_some() && has_missed);
         }
-        Ok(missed_count > 0 && missed_count as f64 >= later.get_policy().quorum * device_count as f64)
+        let remaining_nodes = earlier.get_manifest().map_nodes(later.get_manifest());
+        let keys =
+            Vec::from_iter(remaining_nodes.into_iter().flatten().map(|node| get_key_prefix(later, node)));
+        let has_missed =
+            |key: &&KeyPrefix| statements.get(*key).is_some_and(|own| own.delivery.is_offered == Some(false));
+        let missed_count = keys.iter().filter(has_missed).count();
+        Ok(missed_count > 0 && missed_count as f64 >= later.get_policy().quorum * keys.len() as f64)
     }
 }

@@ -209,7 +209,13 @@ class Agent:
         return Grant.from_json(self._transport.request_json("POST", path, body, wait_s=timeout_s))
 
     def report_delivery(
-        self, claim_id: str, delivered: float, *, cycle: int | None = None, age_s: float | None = None, timeout_s: float = 0.0,
+        self,
+        claim_id: str,
+        delivered: float,
+        *,
+        cycle: int | None = None,
+        age_s: float | None = None,
+        timeout_s: float = 0.0,
     ) -> DeliveryReceipt:
         """Reports the final volume of `claim_id`, which the ledger bills. Repeating the call is harmless.
 

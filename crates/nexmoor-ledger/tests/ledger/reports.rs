@@ -1,5 +1,6 @@
 //! Every confirmed delivery reaches the ledger, in a batch or from its own device, and an export knows what it lacks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
@@ -577,38 +578,19 @@ fn a_valve_that_has_lost_its_disk_and_claims_no_more_does_not_keep_exports_incom
     assert_eq!(states, [[false, false], [false, true], [false, false]]);
 }
 
-/// Every device has a valve. All fail at each time from before the decision of cycle 2 until after its offers, and none claims
-/// that cycle. The last one may never return.
+/// All devices fail at each time from before the decision of cycle 2 until its offers, and return in the next cycle.
 #[test]
-fn a_power_failure_in_the_binding_round_leaves_a_gap_only_if_a_valve_stays_silent() {
-    let scenario = build_short_scenario(9, 6, 60.0);
+fn a_power_failure_in_the_binding_round_leaves_no_unexplained_gap() {
+    let scenario = build_short_scenario(9, 5, 60.0);
     let offer_s = 120.0 + find_offer_time_s(&scenario, NodeId(0));
-    let mut state_counts = [[0; 2]; 2];
-    for (index, is_valve_lost) in (0..12).flat_map(|index| [(index, false), (index, true)]) {
-        let read = |name, default| std::env::var(name).map_or(default, |text| text.parse::<f64>().unwrap());
-        let crash_s = offer_s - read("ZS", 0.0) - read("ZD", 0.05) * f64::from(index);
-        let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..8, crash_s, 185.0);
-        let return_s = if is_valve_lost { Fault::NEVER_S } else { 185.0 };
-        let scenario = scenario.add_fault(FaultKind::Crash, [VALVE.0], crash_s, return_s);
+    let mut cycle_counts = BTreeSet::new();
+    for crash_s in (0..12).map(|index| offer_s - 0.07 * f64::from(index)) {
+        let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..9, crash_s, 185.0);
         let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-        for (time_s, node_count) in [(80.0, 9), (270.0, 9 - u32::from(is_valve_lost))] {
-            (0..node_count)
-                .for_each(|node| _ = deliver_water(&mut simulation, NodeId(node), time_s, Some(1.0)));
-        }
-        record_interval(&mut simulation, &file, 290.0, 350.0);
+        record_interval(&mut simulation, &file, 270.0, 299.0);
         let verification = file.verify_against(&simulation).unwrap();
-        println!(
-            "ZZ {index} {is_valve_lost} {} {:?} {:?} {:?}",
-            verification.valid_cycle_count,
-            verification.gaps,
-            verification.gaps_without_round,
-            verification.gaps_without_result
-        );
-        state_counts[usize::from(is_valve_lost)][0] += verification.gaps.len();
-        state_counts[usize::from(is_valve_lost)][1] += verification.gaps_without_result.len();
+        assert!(verification.gaps.is_empty(), "crash at {crash_s} s: {verification:?}");
+        cycle_counts.insert(verification.valid_cycle_count);
     }
-    assert!(
-        state_counts.map(|counts| counts.map(|count| count > 0)) == [[false, true], [true, false]],
-        "{state_counts:?}"
-    );
+    assert_eq!(Vec::from_iter(cycle_counts), [4, 5]);
 }

@@ -102,7 +102,7 @@ fn outage_water_and_the_reports_of_earlier_boots_arrive_after_a_partition() {
 }
 
 #[test]
-fn outage_water_of_a_boot_in_1970_is_dated_to_the_last_cycle_on_its_disk() {
+fn outage_water_of_a_boot_in_1970_is_dated_to_the_last_cycle_on_its_disk_and_then_to_its_true_one() {
     let (mut simulation, device, recorder) = start_mesh();
     deliver_water(&mut simulation, device, 2.5);
     simulation.run_until(62.0);
@@ -111,9 +111,10 @@ fn outage_water_of_a_boot_in_1970_is_dated_to_the_last_cycle_on_its_disk() {
     simulation.run_for(5.0);
     inject_fault(&mut simulation, FaultKind::ClockReset, &[device], 130.0);
     simulation.run_until(150.0);
-    simulation.report_delivery(device, "outage", 0.25, NOW).unwrap().unwrap();
+    let delivery = simulation.report_delivery(device, "outage", 0.25, NOW).unwrap().unwrap();
+    assert_eq!(delivery.cycle, simulation.get_first_cycle() + 1);
     simulation.run_until(330.0);
-    assert_eq!(list_volumes(&fetch_cycles(&mut simulation, recorder, device)), [(0, 2.5), (1, 0.25)]);
+    assert_eq!(list_volumes(&fetch_cycles(&mut simulation, recorder, device)), [(0, 2.5), (2, 0.25)]);
 }
 
 #[test]
