@@ -175,7 +175,6 @@ fn assert_recovery_before_window(crash_times_s: &[f64], seed: u64) {
         }));
         simulation.get_time_s() - crash_s
     }));
-    assert!(recovery_times_s.iter().all(|time_s| *time_s <= 35.0), "far too late: {recovery_times_s:.1?} s");
     assert!(
         recovery_times_s.iter().all(|time_s| *time_s <= 30.0),
         "the deadline is missed: {recovery_times_s:.1?} s"
@@ -188,11 +187,9 @@ fn a_proposer_that_dies_shortly_before_an_input_window_meets_the_deadline() {
     assert_recovery_before_window(&[286.0, 288.0, 290.0, 292.0], 1);
 }
 
-/// If the takeover falls into the cycle's first second, the repeated records count as readings of the window, and wait for the
-/// scheduled round. That happens in about one run of six.
+/// If the takeover falls into the cycle's first second, the repeated records arrive in the window, with inputs from before it.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
-fn known_issue_a_takeover_at_the_start_of_a_cycle_waits_for_the_scheduled_round() {
+fn a_takeover_at_the_start_of_a_cycle_meets_the_deadline() {
     (1..=16).for_each(|seed| assert_recovery_before_window(&[294.0, 293.0, 295.0], seed));
 }
 

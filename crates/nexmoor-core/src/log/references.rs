@@ -4,7 +4,7 @@
 //! A reference only shortens the encoding. It is named by its hash and needs no certificate, since the signatures of a
 //! batch cover the unpacked records.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -82,5 +82,46 @@ impl Reference {
     pub fn decode(mesh: &Mesh, shard: ZoneId, bytes: &[u8]) -> Option<Arc<Self>> {
         let records = unpack_records(bytes, mesh.get_zone_nodes(shard), count_input_fields(mesh), &[])?;
         Some(Self::new(records))
+    }
+}
+
+/// The references that a shard's table may have: that before the latest batches, and that after each of them. The batches
+/// from the end of a cycle often get no round before the next window.
+#[derive(Default)]
+pub(crate) struct Prediction {
+    base: Arc<Reference>,
+    /// Oldest first.
+    batches: VecDeque<Vec<Record>>,
+    /// The reference after all of them.
+    pub latest: Arc<Reference>,
+}
+
+impl Prediction {
+    /// The most batches that may be undecided when a poll starts.
+    const MAX_BATCH_COUNT: usize = 12;
+
+    pub fn new(base: Arc<Reference>) -> Self {
+        Self { latest: base.clone(), base, batches: VecDeque::new() }
+    }
+
+    pub fn add_batch(&mut self, mesh: &Mesh, records: Vec<Record>) {
+        if records.is_empty() {
+            return;
+        }
+        self.latest = self.latest.add_records(mesh, &records);
+        self.batches.push_back(records);
+        if self.batches.len() > Self::MAX_BATCH_COUNT
+            && let Some(oldest) = self.batches.pop_front()
+        {
+            self.base = self.base.add_records(mesh, &oldest);
+        }
+    }
+
+    pub fn find_reference(&self, mesh: &Mesh, id: Option<ChunkId>) -> Option<Arc<Reference>> {
+        let mut batches = self.batches.iter();
+        let earlier = core::iter::successors(Some(self.base.clone()), |reference| {
+            Some(reference.add_records(mesh, batches.next()?))
+        });
+        [self.latest.clone()].into_iter().chain(earlier).find(|reference| reference.id == id)
     }
 }

@@ -19,6 +19,8 @@ pub(crate) enum ProbeTarget {
     FirstSite(ZoneId),
     /// The members that the next round needs, so that its routes are known before it starts.
     Routes(Option<ZoneId>),
+    /// The root's first signers, from the member that is to send them this region's summary.
+    Root(ZoneId),
     /// The members that the full poll has missed.
     AbsentMembers,
     /// The devices that this other root member has not heard.

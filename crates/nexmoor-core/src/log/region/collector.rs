@@ -22,6 +22,7 @@ use crate::log::pool::VerifiedRecord;
 use crate::log::rank::{find_ended_cycle, find_full_poll_cycle, is_current_full_poll};
 use crate::pipeline::get_notice_lifetime;
 use crate::table::{Entry, Table, TableStore};
+use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{Batch, BatchHeader, ChunkId, ChunkSelection, NodeSet, Record, RequestBody, RoundTrigger};
 use crate::{Instant, NodeId, Round};
@@ -326,17 +327,28 @@ impl Collector {
         self.attempt.is_requested = true;
     }
 
+    /// Returns whether a batch that follows the full poll now would reach the root after the proposal of a timely binding round.
+    fn misses_binding_round(&self, context: &Context<'_>) -> bool {
+        let (environment, mesh) = (context.environment, context.get_mesh());
+        let cutoffs = environment.timing.compute_cutoffs(mesh.get_policy().deadline, Duration::ZERO);
+        let position = environment.get_cycle_position();
+        mesh.has_collecting_sites()
+            && environment.get_due_cycle().is_some_and(|cycle| !context.latest.used_cycles.contains(cycle))
+            && self.get_full_poll().is_some_and(|poll| poll.is_current(environment))
+            && (cutoffs.records * 3 / 4..cutoffs.proposal).contains(&(position.elapsed - position.window))
+    }
+
     /// Returns whether the announced batch may close. While an outage holds up the round, batches would use up the signers' limit, and
     /// leave none for the last devices to return. So the later ones wait until a proposer asks, or for a timeout that doubles.
     fn poll_batch_request(&self, context: &Context<'_>, actions: &mut Actions) -> bool {
         let Attempt { batch_count, is_requested, announced_trigger, .. } = self.attempt;
         let timeout = get_notice_lifetime(context.environment)
             * (2 << batch_count.saturating_sub(UNREQUESTED_BATCH_COUNT).min(4));
-        batch_count < UNREQUESTED_BATCH_COUNT
+        (batch_count < UNREQUESTED_BATCH_COUNT && !self.misses_binding_round(context))
             || is_requested
             || announced_trigger == RoundTrigger::None
             || self.get_draft().is_none_or(|draft| {
-                draft.batch.header.depth == 0
+                (draft.batch.header.depth == 0 && !self.misses_binding_round(context))
                     || actions.poll_deadline(Timer::BatchRequestTimeout, draft.close_time + timeout)
             })
     }
@@ -553,7 +565,7 @@ impl Collector {
         progress: Progress,
         actions: &mut Actions,
     ) -> Option<Instant> {
-        let (Request { trigger, is_recovery }, poll) =
+        let (Request { trigger, is_recovery, .. }, poll) =
             (self.attempt.triggers.pending?.request, self.get_full_poll());
         let timeout = poll.map(|poll| poll.end + context.environment.timing.get_round_timeout());
         let is_held_back = !is_recovery

@@ -118,9 +118,11 @@ impl DraftSender {
 
     /// Sends the followers what `table` adds to their previews.
     pub fn send_preview(&mut self, runtime: &mut Runtime, table: &Table) -> Option<()> {
+        let is_in_window = runtime.environment.get_cycle_position().is_in_window;
+        // A batch from before the scheduled poll lacks all readings, and may expire at the followers.
+        self.previous_offer.take_if(|_| is_in_window);
         (!self.followers.is_empty() && self.previous_offer.is_none()).then_some(())?;
         let delta = encode_preview(table, runtime.find_decided_table(self.region)?, &self.previews)?;
-        let is_in_window = runtime.environment.get_cycle_position().is_in_window;
         let min_bytes = if is_in_window { MIN_PREVIEW_BYTES } else { MIN_LONG_DELTA_BYTES };
         (delta.len() >= min_bytes && self.previews.len() < MAX_PREVIEW_COUNT).then_some(())?;
         let item = Item::Preview(runtime.get_next_round(), self.region, delta.clone());
@@ -296,6 +298,10 @@ impl DraftSender {
                 }
             },
         );
+        // The full poll's batch replaces this one.
+        if collector.get_delegating_poll().is_some_and(|poll| poll.count_shards() > 0) {
+            call.record_completion();
+        }
         self.summarizer = call.get_target().or(previous);
         Some(())
     }

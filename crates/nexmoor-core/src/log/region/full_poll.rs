@@ -12,8 +12,7 @@ use super::triggers::has_window_reading;
 use crate::aggregator::Gather;
 use crate::environment::Environment;
 use crate::log::poll_times::{
-    awaits_late_sources, compute_early_lead, compute_lead, compute_remaining_time, get_grace_limit,
-    get_shard_grace, polls_provisional,
+    compute_early_lead, compute_lead, compute_remaining_time, get_grace_limit, polls_provisional,
 };
 use crate::log::rank::{find_ended_cycle, is_current_full_poll};
 use crate::log::references::Reference;
@@ -66,6 +65,8 @@ pub(super) struct FullPoll {
     early_end: Option<Instant>,
     /// How many of the occasions for a preview have come.
     preview_stage: u8,
+    /// Once shards are overdue: when the latest batch that was such an occasion has arrived.
+    previewed_arrival: Option<Instant>,
 }
 
 /// Returns whether a full poll waits for `node`: it was present in the previous one, has been heard since, or is needed.
@@ -145,6 +146,7 @@ impl FullPoll {
             batch_times: BTreeMap::new(),
             early_end: remaining.checked_sub(compute_early_lead(environment) / 3).map(|wait| now + wait),
             preview_stage: 0,
+            previewed_arrival: None,
         })
     }
 
@@ -215,9 +217,18 @@ impl FullPoll {
             ),
             _ => 0,
         };
+        // The followers need seconds for a long delta, and the poll may close at any time.
+        let is_overdue = awaited_count > 0
+            && self.early_end.is_some()
+            && actions.poll_deadline(
+                Timer::TablePreview,
+                self.end + compute_early_lead(context.environment) * 2 / 5,
+            );
+        let arrival = self.batch_times.values().max().copied().filter(|_| is_overdue);
+        let has_new_batch = core::mem::replace(&mut self.previewed_arrival, arrival) != arrival;
         let previous = self.preview_stage;
         self.preview_stage = previous.max(stage);
-        stage > previous
+        stage > previous || has_new_batch
     }
 
     /// Returns the shards with an expected device that is reachable, and of which no leader has a record. A site that has waived
@@ -315,26 +326,36 @@ impl FullPoll {
         }
     }
 
-    /// Returns when the late `shard` is carried. Once half of the shards have answered, the others get as long again, and at
-    /// least the time that a silent device costs them. One whose batches still arrive gets more, since a second round takes longer,
-    /// but not past the cutoff if the others have met that.
-    fn compute_shard_deadline(&self, context: &Context<'_>, shard: ZoneId) -> Instant {
-        let (limit, grace) = (
-            self.end + context.environment.timing.get_round_timeout() / 2,
-            get_shard_grace(context.environment, context.transit_time),
-        );
-        let Some(time) = self.median_time else { return limit };
-        let (timing, deadline) = (context.environment.timing, context.get_mesh().get_policy().deadline);
-        let cutoff = self.end + timing.compute_cutoffs(deadline, Duration::ZERO).shards;
-        let quiet_end =
-            self.batch_times.get(&shard).map_or(time, |arrival| (*arrival).max(self.end) + grace * 2);
-        let quiet_end = match awaits_late_sources(context.get_mesh(), context.latest) {
-            true if self.batch_times.contains_key(&shard) => limit,
-            true => cutoff,
-            false if time < cutoff => quiet_end.min(cutoff),
-            false => quiet_end,
+    /// Returns when a poll with shards closes without the `awaited` sources. Waiting delays every device of the mesh, and closing
+    /// delays only the unheard ones, so the wait grows with their share of the region.
+    fn compute_cutoff(&self, context: &Context<'_>, intake: &Intake, awaited: &BTreeSet<Source>) -> Instant {
+        let (mesh, timing) = (context.get_mesh(), context.environment.timing);
+        let (mut heard_count, mut awaited_count, mut absent_count) = (0, 0, 0);
+        for &node in context.get_nodes() {
+            let shard = mesh.get_node_shard(node);
+            let is_waived =
+                matches!(self.shards.get(&shard), Some(ShardState::Ending(waived)) if waived.contains(&node));
+            let is_awaited = awaited.contains(&Source::Device(node))
+                || (awaited.contains(&Source::Shard(shard))
+                    && !is_waived
+                    && is_expected(context, intake, node));
+            match () {
+                _ if self.has_final_record(context, intake, node) => heard_count += 1,
+                _ if is_awaited => awaited_count += 1,
+                _ => absent_count += usize::from(!context.is_listed(node, |membership| &membership.excluded)),
+            }
+        }
+        let deadline = mesh.get_policy().deadline;
+        let cutoffs = timing.compute_cutoffs(deadline, Duration::ZERO);
+        let limit = self.end + timing.get_round_timeout() / 2;
+        let min_wait = match (self.early_end, self.median_time) {
+            // The shards of a poll without a window have to ask their devices first.
+            (None, None) => return limit,
+            (None, Some(time)) => cutoffs.records.max((time - self.end) * 2),
+            _ if absent_count > MIN_DEGRADED_COUNT => cutoffs.degraded_records,
+            _ => cutoffs.records,
         };
-        (time + (time - self.end).max(grace)).max(quiet_end.min(limit))
+        limit.min(self.end + min_wait + deadline * awaited_count / (heard_count + awaited_count).max(1))
     }
 
     /// Returns how long after its end the poll waits at most, if its lead has given every device its chance.
@@ -389,9 +410,12 @@ impl FullPoll {
         if let Some(grace) = self.compute_grace(context, has_provisional) {
             gather.deadline = gather.deadline.min(self.end + grace);
         }
-        for shard in self.list_awaited_shards() {
-            gather.awaited.insert(Source::Shard(shard));
-            gather.deadline = gather.deadline.max(self.compute_shard_deadline(context, shard));
+        gather.awaited.extend(self.list_awaited_shards().map(Source::Shard));
+        if self.list_awaited_shards().next().is_some() {
+            gather.deadline = Instant::NEVER;
+        }
+        if !(self.shards.is_empty() && self.withdrawals.is_empty()) {
+            gather.deadline = gather.deadline.min(self.compute_cutoff(context, intake, &gather.awaited));
         }
         gather
     }

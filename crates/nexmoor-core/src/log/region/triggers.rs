@@ -6,7 +6,7 @@ use super::context::Context;
 use crate::environment::Environment;
 use crate::table::{Entry, TableStore};
 use crate::time::Duration;
-use crate::wire::{Record, RoundTrigger};
+use crate::wire::{Input, Record, RoundTrigger};
 use crate::{Instant, NodeId, Round};
 
 /// The shortest period in which a device that asks for full polls gets all of its `rounds_per_device`.
@@ -81,16 +81,19 @@ pub(super) struct Request {
     pub trigger: RoundTrigger,
     /// Whether its device has restarted or has missed the full poll. Such devices come in groups, which one round should count.
     pub is_recovery: bool,
+    /// Whether its new input was stored before this cycle began, however late the record has arrived.
+    pub has_earlier_input: bool,
 }
 
 impl From<RoundTrigger> for Request {
     fn from(trigger: RoundTrigger) -> Self {
-        Self { trigger, is_recovery: false }
+        Self { trigger, ..Self::default() }
     }
 }
 
 impl Request {
-    pub const RECOVERY: Self = Self { trigger: RoundTrigger::Urgent, is_recovery: true };
+    pub const RECOVERY: Self =
+        Self { trigger: RoundTrigger::Urgent, is_recovery: true, has_earlier_input: false };
 }
 
 impl DeviceBudgets {
@@ -134,13 +137,16 @@ impl DeviceBudgets {
         // The scheduled round is not one that the device has asked for.
         let is_free = request.trigger < RoundTrigger::Urgent
             || (request.is_recovery && !has_returned && !context.latest.used_cycles.contains(self.0));
-        match () {
+        let request = match () {
             _ if is_limited => {
                 select_background(has_input || (has_returned && !record.is_input_current)).into()
             }
             _ if is_free || budget.charge_round(environment, round) => request,
             _ => select_background(has_change).into(),
-        }
+        };
+        let start_s = mesh.get_policy().get_cycle_start(self.0).as_secs();
+        let is_earlier = |input: &Input| input.reading.submitted_s < start_s;
+        Request { has_earlier_input: has_input && record.input.as_ref().is_some_and(is_earlier), ..request }
     }
 }
 
@@ -151,6 +157,8 @@ pub(super) struct Pending {
     pub request: Request,
     /// When the first and the latest arrived. Beside urgent records, those with only a new input do not count.
     times: [Instant; 2],
+    /// When the latest of those arrived whose input is not of an earlier cycle.
+    current_time: Option<Instant>,
 }
 
 /// The triggers of one round's records.
@@ -173,11 +181,15 @@ impl Triggers {
         if request.trigger > RoundTrigger::None {
             self.highest = self.highest.max(request.trigger);
             self.pending.take_if(|pending| is_urgent(request) && !is_urgent(pending.request));
-            let pending = self.pending.get_or_insert(Pending { request, times: [time; 2] });
+            let pending =
+                self.pending.get_or_insert(Pending { request, times: [time; 2], current_time: None });
             pending.request.trigger = pending.request.trigger.max(request.trigger);
             pending.request.is_recovery |= request.is_recovery;
             if is_urgent(request) == is_urgent(pending.request) {
                 pending.times[1] = pending.times[1].max(time);
+                if !request.has_earlier_input {
+                    pending.current_time = pending.current_time.max(Some(time));
+                }
             }
         }
     }
@@ -190,10 +202,12 @@ impl Triggers {
         [batch_count, batch_limit]: [usize; 2],
         has_draft: bool,
     ) -> Option<Instant> {
-        let (Pending { request, times: [first, latest] }, environment) = (self.pending?, context.environment);
+        let (Pending { request, times: [first, latest], current_time }, environment) =
+            (self.pending?, context.environment);
         let is_background = request.trigger == RoundTrigger::Background;
         let is_carried_over = environment.fits_before_scheduled_round()
-            && environment.precedes_cycle(if is_background { latest } else { first });
+            && (current_time.is_none_or(|time| environment.precedes_cycle(time))
+                || (!is_background && environment.precedes_cycle(first)));
         (environment.has_spare_time() || is_carried_over).then_some(())?;
         let (remaining_count, mesh) = (batch_limit.saturating_sub(batch_count), context.get_mesh());
         // The collecting sites have already waited for a pause.

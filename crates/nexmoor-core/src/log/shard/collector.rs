@@ -13,7 +13,7 @@ use crate::log::chunks::{AttestedChunk, CHUNK_SIZE, Chunk};
 use crate::log::poll_times::PollTimes;
 use crate::log::pool::{RecordPool, VerifiedRecord};
 use crate::log::receipts::Receipts;
-use crate::log::references::Reference;
+use crate::log::references::{Prediction, Reference};
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{
@@ -35,6 +35,7 @@ const FORWARD_BURST_COUNT: u32 = 16;
 
 /// What the collector reads of its device.
 pub(super) struct Context<'a> {
+    pub mesh: &'a Mesh,
     pub now: Instant,
     pub node: NodeId,
     /// The devices of the shard.
@@ -147,8 +148,7 @@ pub(super) struct ShardCollector {
     /// The devices whose latest record was dropped with a stream, and when. A storing member can hold only an earlier one.
     dropped: BTreeMap<NodeId, Instant>,
     passed: BTreeMap<NodeId, Passed>,
-    /// The reference once every certified batch is decided.
-    predicted: Arc<Reference>,
+    predicted: Prediction,
     receipts: Receipts,
     /// For the batches that close while no poll is open.
     batch_budget: TokenBucket<BATCH_BURST_COUNT>,
@@ -267,7 +267,7 @@ impl ShardCollector {
             self.aggregator.handle_event(Event::Heard(record.node));
         }
         // The storing leader's hint for an empty disk would take a batch and a further trip.
-        let predicted = || self.predicted.records.iter().find(|other| other.node == record.node);
+        let predicted = || self.predicted.latest.records.iter().find(|other| other.node == record.node);
         if let Some(earlier) =
             self.find_record(record.node).or_else(predicted).map(|held| held.record_version)
             && needs_reply
@@ -387,8 +387,9 @@ impl ShardCollector {
             });
         let earliest_end = times.earliest_end;
         self.aggregator.handle_event(Event::Opened(Gather { awaited, earliest_end, deadline }));
-        let references = self.poll.iter().map(|poll| &poll.reference).chain([&self.predicted]);
-        let reference = references.into_iter().find(|reference| reference.id == *reference_id).cloned();
+        let current = self.poll.as_ref().map(|poll| poll.reference.clone());
+        let reference = (current.filter(|reference| reference.id == *reference_id))
+            .or_else(|| self.predicted.find_reference(context.mesh, *reference_id));
         // A reference is as long as the bytes that it saves, so only the window has time for it.
         let is_early = earliest_end > context.now;
         let (lacking_reference, reference) =
@@ -434,13 +435,14 @@ impl ShardCollector {
             return;
         };
         let passed = self.passed.values().filter(|passed| passed.poll == Some((poll.round, poll.cycle)));
-        self.predicted = reference.add_records(mesh, passed.map(|passed| &passed.signed.content));
+        self.predicted = Prediction::new(reference.clone());
+        self.predicted.add_batch(mesh, passed.map(|passed| passed.signed.content.clone()).collect());
         (poll.reference, poll.lacking_reference) = (reference, None);
     }
 
     /// Follows a batch that this member has signed for another leader, so that it can pack the next one if it takes over.
     pub fn follow_batch(&mut self, mesh: &Mesh, records: &[Record]) {
-        self.predicted = self.predicted.add_records(mesh, records);
+        self.predicted.add_batch(mesh, records.into());
     }
 
     /// Takes the certified draft.
@@ -464,7 +466,7 @@ impl ShardCollector {
             self.passed
                 .insert(signed.content.node, Passed { signed, close_time, poll, first_time, is_repeated });
         }
-        self.predicted = self.predicted.add_records(mesh, &chunk.batch.records);
+        self.predicted.add_batch(mesh, chunk.batch.records.clone());
         let (packed, polled_round) = (chunk.pack_batch(mesh, &draft.reference), draft.polled_round);
         self.unconfirmed.push(Unconfirmed { draft: draft.clone(), chunk, packed, polled_round });
         self.aggregator.handle_event(Event::Certified);
@@ -521,20 +523,20 @@ impl ShardCollector {
         let repeated_count = self.unconfirmed.iter().filter(|held| held.polled_round.is_none()).count();
         let first =
             self.pending.find_first_arrival(None).filter(|_| repeated_count < MAX_UNCONFIRMED_COUNT)?;
-        let prompt_time = self.pending.find_prompt_time(&context.times);
-        if let Some(Poll { times, .. }) = self.get_open_poll() {
-            let scheduled =
-                [times.early_time, times.get_halfway_time()].into_iter().filter(|time| first < *time);
-            return scheduled
-                .chain(prompt_time.filter(|time| *time + context.times.quiet_time < times.earliest_end))
-                .min();
+        if let Some(Poll { times, repetition_time, .. }) = self.get_open_poll() {
+            let scheduled = [times.early_time, *repetition_time, times.get_halfway_time()];
+            let scheduled = scheduled.into_iter().filter(|time| first < *time && *time != Instant::NEVER);
+            // The storing leader closes no batch during its poll, so a boot gains nothing from one of its own.
+            return scheduled.min();
         }
         // The storing site waits only briefly for a further reading from the window's last moment.
         let is_further = |time: &Instant| {
             self.poll.as_ref().is_some_and(|poll| poll.times.has_window() && *time < poll.times.overdue_time)
         };
         match self.pending.find_first_arrival(Some(Urgency::Urgent)).filter(is_further) {
-            None if context.window_start.is_some_and(|start| first >= start) => prompt_time,
+            None if context.window_start.is_some_and(|start| first >= start) => {
+                self.pending.find_prompt_time(&context.times)
+            }
             time => time.or_else(|| self.pending.find_close_time(&context.times)),
         }
     }

@@ -105,6 +105,7 @@ impl ShardMember {
         let (mesh, position, now) = (&environment.mesh, environment.get_cycle_position(), environment.now);
         let (policy, window_end) = (mesh.get_policy(), environment.get_cycle_start() + position.window);
         let context = Context {
+            mesh,
             now,
             node: environment.node,
             nodes: mesh.get_zone_nodes(self.shard),

@@ -96,19 +96,26 @@ impl Drafter {
                 *best = best.or_else(|| summaries.find_decided(runtime, *region));
             }
         }
+        // No input of such a region counts, so only the scheduled round waits for its records.
+        let suspended = &runtime.get_latest_proposal().operator_values.suspended;
+        let is_suspended = |region: ZoneId| {
+            plan.cycle.is_none() && mesh.get_zone_nodes(region).iter().all(|node| suspended.contains(*node))
+        };
         let describe = |(region, best): (&ZoneId, &Option<&HeldSummary>)| {
             let status = describe_region(runtime, summaries, plan, (*region, *best));
             RegionStatus {
-                is_disabled: draft_context.disabled_regions.contains(region),
+                is_disabled: draft_context.disabled_regions.contains(region) || is_suspended(*region),
                 silent_since: status.silent_since.or(draft_context.silent_regions.get(region).copied()),
                 ..status
             }
         };
-        let notices = summaries.list_notices().filter(|held| !held.is_fulfilled);
+        let notices =
+            summaries.list_notices().filter(|held| !held.is_fulfilled && !is_suspended(held.notice.region));
         let recoveries = summaries.list_summaries().filter(|held| {
             let mut notices = summaries.list_notices().map(|held| held.notice);
             notices
                 .any(|notice| (notice.region, notice.trigger) == (held.summary.region, RoundTrigger::Urgent))
+                && !is_suspended(held.summary.region)
         });
         // Devices that return together have a common cause, which may have hit other regions for a little longer.
         let find_recovery_time = |held: &HeldSummary| {
@@ -194,12 +201,14 @@ impl Drafter {
 
     /// Answers each notice and each renewal once. A leader closes its first batches of a round without that.
     fn request_batches(&mut self, runtime: &mut Runtime, summaries: &Summaries) {
+        let has_shards = runtime.environment.mesh.has_collecting_sites();
         let may_be_held = |held: &&HeldNotice| {
             let mut batches = summaries
                 .list_summaries()
                 .filter(|other| other.summary.region == held.notice.region)
                 .filter_map(|other| other.summary.batch);
-            held.renewal_time > held.start || batches.any(|header| header.depth > 0)
+            held.renewal_time > held.start
+                || batches.any(|header| header.depth > 0 || (header.is_full_poll && has_shards))
         };
         for held in summaries.list_notices().filter(|held| !held.is_fulfilled).filter(may_be_held) {
             let key = (held.notice.region, held.leader);

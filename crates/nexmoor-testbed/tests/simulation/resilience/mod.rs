@@ -7,6 +7,7 @@ mod certificates;
 mod cold_starts;
 mod collecting;
 mod committees;
+mod cutoffs;
 mod degraded_devices;
 mod findings;
 mod floods;

@@ -210,8 +210,6 @@ fn a_resumed_device_is_missing_while_neither_it_nor_its_former_replicas_can_be_r
     let (end_s, region, failed) =
         (run.simulation.get_time_s() + 200.0, run.list_region_nodes(), run.failed.clone());
     run.suspend_nodes(&region);
-    // The next test holds this step to the deadline.
-    run.simulation.run_for(10.0);
     run.assert_total(&[&region[..], &failed].concat(), 96.0 - region.len() as f64);
     run.suspend_nodes(&Vec::from_iter(region.iter().copied().filter(|node| *node != run.device)));
     run.assert_missing(&[run.device]);
@@ -220,11 +218,9 @@ fn a_resumed_device_is_missing_while_neither_it_nor_its_former_replicas_can_be_r
     run.assert_total(&region, 101.0 - region.len() as f64);
 }
 
-/// The dead members also sit in the sites of other regions. In about three runs of eight, the proposer waits 10 s for a batch
-/// that their successor has announced.
+/// The dead members also sit in the sites of other regions, whose successors announce batches.
 #[test]
-#[should_panic(expected = "the totals are")]
-fn known_issue_the_suspension_of_a_region_whose_sites_have_died_can_miss_the_deadline() {
+fn the_suspension_of_a_region_whose_sites_have_died_meets_the_deadline() {
     for offset_s in (0..16).map(|index| 0.1 * f64::from(index)) {
         let mut run = Run::start(&[0, 1, 2], FaultKind::Crash, 200.0, 200.0);
         let (region, failed) = (run.list_region_nodes(), run.failed.clone());

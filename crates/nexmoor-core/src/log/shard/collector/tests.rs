@@ -53,6 +53,7 @@ impl Fixture {
 
     fn run_step<T>(&mut self, time_s: u64, step: impl FnOnce(&mut ShardCollector, &Context<'_>) -> T) -> T {
         let context = Context {
+            mesh: &self.mesh,
             now: Instant(time_s * SECOND_US),
             node: NODES[0],
             nodes: &NODES,
@@ -156,7 +157,7 @@ fn an_overdue_device_is_polled_again_while_the_other_records_leave() {
     assert!(actions.contains(&Action::RepeatPoll(Round(9), [NodeId(2)].into())));
     assert_eq!(
         [22, 24].map(|time_s| fixture.poll_batch(time_s)),
-        [None, Some(([0, 1, 2].into(), Some([3].into())))]
+        [Some(([0, 1, 2].into(), Some([3].into()))), None]
     );
     assert_eq!(fixture.poll_batch(25), None);
     assert_eq!(fixture.poll_batch(26), Some(([].into(), Some([2, 3].into()))));
@@ -181,12 +182,16 @@ fn several_silent_devices_get_half_as_long_again() {
 }
 
 #[test]
-fn only_an_urgent_record_closes_a_batch_in_the_window() {
+fn a_boot_during_the_poll_waits_for_the_next_batch_of_that_poll() {
     let mut fixture = Fixture::new();
     fixture.send_records(2, 0..1);
     assert_eq!(fixture.poll_batch(8), None);
     fixture.send_record(8, Record { is_input_current: false, ..create_record(1, 1) });
-    assert_eq!([8, 9].map(|time_s| fixture.poll_batch(time_s)), [None, Some(([0, 1].into(), None))]);
+    fixture.send_records(8, 2..3);
+    assert_eq!(
+        [9, 19, 20].map(|time_s| fixture.poll_batch(time_s)),
+        [None, None, Some(([0, 1, 2].into(), Some([3].into())))]
+    );
 }
 
 #[test]
