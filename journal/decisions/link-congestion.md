@@ -81,7 +81,7 @@ any observer drain the reserve. It now has a second bucket with an eighth of the
 
 ## The rules in force
 
-A link infers contention once enough round trips take 1.2 to 2 times their median.
+A link infers contention once enough round trips take 1.2 to 2 times their median. On a medium that was declared ideal, it must also [lose more frames than planned](../bugs/links/jitter_taken_for_contention.md).
 
 | | without contention | with contention |
 | --- | --- | --- |

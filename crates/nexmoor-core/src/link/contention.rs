@@ -1,7 +1,8 @@
 //! Whether the device competes for its medium, and how busy its radio is.
 //!
 //! Random loss drops a frame but never delays one. Carrier sense delays frames whenever others are on the air. So
-//! the share of late acknowledgments separates the two, whatever the loss rate. See `journal/decisions/link-congestion.md`.
+//! the share of late acknowledgments separates the two, whatever the loss rate. A busy scheduler delays frames too, but loses none.
+//! So a medium that was declared ideal must also lose more frames than planned. See `journal/decisions/link-congestion.md`.
 
 use crate::manifest::Medium;
 use crate::time::{Duration, Instant};
@@ -15,14 +16,22 @@ const DEFERRED_EVIDENCE: f32 = 1.25;
 const PUNCTUAL_EVIDENCE: f32 = -0.05;
 /// The share of deferred round trips grows with the load, so a punctual one under load is stronger evidence.
 const PUNCTUAL_EVIDENCE_PER_LOAD: f32 = -0.3;
+/// The log-likelihood ratio of a round trip that is shorter than the airtime of its frames on the declared radio.
+const EARLY_EVIDENCE: f32 = -2.0;
+/// The share of the frames that collisions are assumed to lose, beyond the planned loss.
+const COLLISION_LOSS: f32 = 0.25;
+/// The range of the planned loss for that test.
+const PLANNED_LOSS_LIMITS: [f32; 2] = [0.05, 0.9];
 /// The bound of the log-odds, and their initial magnitude.
 const MAX_EVIDENCE: f32 = 5.0;
 /// The time constant of the load's exponential average.
 const LOAD_TIME_CONSTANT_S: f32 = 0.25;
 
 pub(super) struct Contention {
-    /// The log-odds that frames collide on this medium.
+    /// The log-odds that carrier sense delays frames.
     evidence: f32,
+    /// On a medium that was declared ideal: the log-odds that more frames are lost than planned.
+    loss_evidence: Option<f32>,
     /// The share of time in which the radio transmitted or received, as of `load_time`.
     load: f32,
     load_time: Instant,
@@ -32,11 +41,12 @@ impl Contention {
     /// `expected_medium` only initializes the estimate.
     pub fn new(expected_medium: Medium) -> Self {
         let evidence = if expected_medium == Medium::Ideal { -MAX_EVIDENCE } else { MAX_EVIDENCE };
-        Self { evidence, load: 0.0, load_time: Instant::default() }
+        let loss_evidence = (expected_medium == Medium::Ideal).then_some(evidence);
+        Self { evidence, loss_evidence, load: 0.0, load_time: Instant::default() }
     }
 
     pub fn is_detected(&self) -> bool {
-        self.evidence > 0.0
+        self.evidence > 0.0 && self.loss_evidence.is_none_or(|evidence| evidence > 0.0)
     }
 
     /// Returns the recent share of time in which the radio transmitted or received.
@@ -54,9 +64,21 @@ impl Contention {
         self.load_time = now;
     }
 
+    /// Records the fate of a frame on a link with `planned_loss`.
+    pub fn record_delivery(&mut self, is_lost: bool, planned_loss: f32) {
+        let loss = planned_loss.clamp(PLANNED_LOSS_LIMITS[0], PLANNED_LOSS_LIMITS[1]);
+        let ratio = if is_lost { 1.0 + COLLISION_LOSS * (1.0 - loss) / loss } else { 1.0 - COLLISION_LOSS };
+        if let Some(evidence) = &mut self.loss_evidence {
+            *evidence = (*evidence + libm::logf(ratio)).clamp(-MAX_EVIDENCE, MAX_EVIDENCE);
+        }
+    }
+
+    /// Records a round trip without the declared radio's airtime. `sample` is zero if that airtime exceeds the round trip.
     pub fn record_round_trip(&mut self, now: Instant, sample: Duration, median: Duration) {
         let factor = sample.div_duration_f32(median);
-        let evidence = if DEFERRAL_FACTORS.contains(&factor) {
+        let evidence = if sample.is_zero() {
+            EARLY_EVIDENCE
+        } else if DEFERRAL_FACTORS.contains(&factor) {
             DEFERRED_EVIDENCE
         } else if factor < DEFERRAL_FACTORS.start {
             PUNCTUAL_EVIDENCE + PUNCTUAL_EVIDENCE_PER_LOAD * self.get_load(now)

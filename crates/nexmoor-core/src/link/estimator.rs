@@ -38,6 +38,7 @@ pub(super) struct Estimator {
     /// The mean time by which the peer's busy radio delays an acknowledgment, with that frame's airtime.
     ack_latency: Duration,
     ack_airtime: Duration,
+    pub planned_loss: f32,
     loss: f32,
     loss_weight: f32,
     /// The frames whose fate is known, and the lost ones among them.
@@ -48,6 +49,7 @@ impl Estimator {
     pub fn new(config: &PeerConfig, pacer: &Pacer) -> Self {
         let ack_airtime = pacer.compute_airtime(ACK_FRAME_BYTES);
         let attempt_loss = if config.expected_loss > 0.0 { config.expected_loss.min(0.9) } else { 0.0 };
+        let planned_loss = libm::powf(attempt_loss, f32::from(pacer.get_mac_retry_count()) + 1.0);
         let mut estimator = Self {
             samples: [Duration::ZERO; SAMPLE_COUNT],
             sample_count: 0,
@@ -60,7 +62,8 @@ impl Estimator {
             jitter_margin: Duration::ZERO,
             ack_latency: ack_airtime,
             ack_airtime,
-            loss: libm::powf(attempt_loss, f32::from(pacer.get_mac_retry_count()) + 1.0),
+            planned_loss,
+            loss: planned_loss,
             loss_weight: PRIOR_LOSS_WEIGHT,
             frame_counts: (0, 0),
         };

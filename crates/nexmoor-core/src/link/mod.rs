@@ -217,6 +217,11 @@ impl Links {
         self.pacer.is_overloaded() && self.peers.iter().any(Peer::has_waiting_data)
     }
 
+    /// Returns whether frames collide on this device's medium, by the declared medium and the latest acknowledgments.
+    pub fn has_contention(&self) -> bool {
+        self.pacer.contention.is_detected()
+    }
+
     /// Sends a minimal frame that needs an acknowledgment, so that a dead idle link becomes unresponsive. Has no
     /// effect if a frame is already unacknowledged, or if one was acknowledged in the last `idle_time`.
     pub fn probe_peer(&mut self, now: Instant, peer: usize, idle_time: Duration) {

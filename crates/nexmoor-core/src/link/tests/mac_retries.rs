@@ -7,7 +7,7 @@ use crate::link::Priority;
 use crate::manifest::{Medium, Radio};
 use crate::time::Duration;
 
-const WISUN: Radio =
+pub const WISUN: Radio =
     Radio { medium: Medium::Hopping, mac_retry_count: 7, frame_overhead_bytes: 100, ..HEADLINE_RADIO };
 
 fn set_loss(network: &mut Network, loss: f64) {

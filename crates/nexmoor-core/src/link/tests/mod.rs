@@ -2,6 +2,7 @@
 
 mod budget;
 mod connection;
+mod contention;
 mod delivery;
 mod frame_size;
 mod invalid_input;

@@ -70,6 +70,8 @@ pub struct Network {
     pub nodes: Vec<Node>,
     pub delay: Duration,
     pub jitter: f64,
+    /// One frame in ten waits for the receiver's scheduler, for a uniform time up to this one.
+    pub max_scheduling_delay: Option<Duration>,
     /// Longer frames are lost.
     pub max_delivered_bytes: usize,
     pub duplicate_probability: f64,
@@ -77,7 +79,8 @@ pub struct Network {
     pub mean_stall_interval: Option<Duration>,
     /// If set, collects each sent frame with its sender.
     pub capture: Option<Vec<(usize, Vec<u8>)>>,
-    radio: Radio,
+    /// The links keep the radio that [`Self::new`] has declared.
+    pub radio: Radio,
     /// The receiver, its index of the sender and the frame, by arrival time and serial number.
     arrivals: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
     arrival_count: u64,
@@ -133,6 +136,7 @@ impl Network {
             nodes,
             delay: DELAY,
             jitter: 0.2,
+            max_scheduling_delay: None,
             max_delivered_bytes: usize::MAX,
             duplicate_probability: 0.0,
             bit_flip_probability: 0.0,
@@ -233,6 +237,11 @@ impl Network {
         for _ in 0..=usize::from(self.random.draw_fraction() < self.duplicate_probability) {
             if self.random.draw_fraction() >= loss && frame.len() <= self.max_delivered_bytes {
                 let delay = self.delay.mul_f64(1.0 + self.jitter * (2.0 * self.random.draw_fraction() - 1.0));
+                let scheduling_delay =
+                    self.max_scheduling_delay.filter(|_| self.random.draw_fraction() < 0.1);
+                let delay = delay
+                    + scheduling_delay
+                        .map_or(Duration::ZERO, |limit| limit.mul_f64(self.random.draw_fraction()));
                 self.inject_frame(departure + delay, receiver, receiver_peer, frame.clone());
             }
         }
