@@ -5,7 +5,7 @@
 
 use crate::Instant;
 use crate::environment::Environment;
-use crate::pipeline::{Outcomes, View};
+use crate::pipeline::{Outcomes, View, has_quorum};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::transport::MAX_EXCUSED_CYCLE_COUNT;
@@ -27,7 +27,7 @@ struct DueCycle {
     proposer_mask: u16,
     site_leader_mask: u16,
     is_timely: bool,
-    /// Whether long queues were reported or a link returned while it was due, or it began with the recovery from a partition.
+    /// Whether long queues were reported, a link returned or a round lacked a quorum while it was due, or it began with the recovery from a partition.
     is_disturbed: bool,
 }
 
@@ -165,7 +165,15 @@ impl LeaderMonitor {
                 is_disturbed: self.cut_off_cycle == Some(cycle),
             });
             let recovery_time = runtime.transport.forwarder.detector.links.get_recovery_time();
-            due.is_disturbed |= environment.is_congested() || recovery_time > due.start;
+            // A leader may leave devices out, but a long cycle also has the time for a full poll under another member.
+            let (position, timing) = (environment.get_cycle_position(), environment.timing);
+            let lacks_quorum = |view: &View| {
+                position.period >= position.window + timing.get_round_timeout() * 2
+                    && !has_quorum(&environment.mesh, view.evaluator.header.membership.missing.get_count())
+            };
+            due.is_disturbed |= environment.is_congested()
+                || recovery_time > due.start
+                || outcomes.get_latest().is_some_and(|view| lacks_quorum(view));
             due.is_timely = due.is_timely || (now <= due.end && is_served(runtime, outcomes));
         }
     }

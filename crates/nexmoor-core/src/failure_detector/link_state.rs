@@ -85,6 +85,8 @@ pub(crate) struct LinkState {
     /// The earliest time of the next unrequested version that only adds failures, which damps a flapping link.
     next_update: Instant,
     failed_links: BTreeSet<u32>,
+    /// A bit for each of `failed_links`, since every search of the graph tests each link.
+    failed_bits: Vec<u64>,
     poor_links: BTreeSet<u32>,
     /// The links that an item has crossed against a report, each with the time by which a newer report would have arrived.
     crossed_links: BTreeMap<u32, Instant>,
@@ -110,7 +112,7 @@ impl LinkState {
     }
 
     pub fn is_failed(&self, link_index: u32) -> bool {
-        self.failed_links.contains(&link_index)
+        self.failed_bits.get(link_index as usize / 64).is_some_and(|bits| bits >> (link_index % 64) & 1 == 1)
     }
 
     pub fn is_poor(&self, link_index: u32) -> bool {
@@ -221,6 +223,10 @@ impl LinkState {
                 self.recovery_time = environment.now;
             }
             (self.failed_links, self.unreachable) = (failed_links, OnceCell::new());
+            self.failed_bits = vec![0; self.failed_links.last().map_or(0, |link| *link as usize / 64 + 1)];
+            self.failed_links
+                .iter()
+                .for_each(|link| self.failed_bits[*link as usize / 64] |= 1 << (link % 64));
             self.revision += 1;
         }
     }
@@ -268,16 +274,18 @@ impl LinkState {
         Some(&enclosing - &group)
     }
 
-    /// If the report of `author` completes the evidence that a device is dead, sends all of it to the neighbors that have
+    /// If the report of `author` completes the evidence that a device is dead, or that a leader has lost two links, sends all of it to the neighbors that have
     /// sent that device something in this cycle. A mesh without collecting sites also has the airtime to tell those that hold a part.
     /// A report stops at a neighbor that has it, so other traffic
     /// can keep it from the source that needs it.
     fn share_evidence(&mut self, environment: &mut Environment, author: NodeId) {
         let mesh = environment.mesh.clone();
         for neighbor in mesh.get_peers(author) {
-            let enclosing = self
-                .is_failed(neighbor.link_index)
-                .then(|| self.find_enclosing_devices(environment, neighbor.node));
+            let enclosing = self.is_failed(neighbor.link_index).then(|| {
+                let proof =
+                    self.degraded.get(&neighbor.node).map(|authors| authors.iter().copied().collect());
+                self.find_enclosing_devices(environment, neighbor.node).or(proof)
+            });
             let enclosing = enclosing.flatten().unwrap_or_default();
             let held = enclosing.iter().filter_map(|node| self.reports.get(node));
             let senders = self.senders.get(&neighbor.node).copied().unwrap_or(0);

@@ -103,6 +103,8 @@ pub(crate) struct Neighbor {
     latest_connection: Option<(Instant, bool)>,
     /// Until when it is unstable.
     unstable_end: Option<Instant>,
+    /// If its link has failed while it led: until when that failure also names it as degraded.
+    lost_leader_end: Option<Instant>,
     /// Whether it has led a missed cycle.
     is_demoted: bool,
     /// Whether the link's estimate of the round trip, and the latest echo, exceed [`compute_round_trip_limit`]. It is slow if
@@ -191,16 +193,17 @@ impl Neighbors {
         self.0.iter().rfold(0, |mask, neighbor| mask << 1 | u16::from(predicate(neighbor)))
     }
 
-    /// Returns a bit for each neighbor that is unstable, slow, demoted or corrupt. Two reports then depose a corrupt leader, long
+    /// Returns a bit for each neighbor that is unstable, slow, demoted, corrupt or a lost leader. Two reports then depose a corrupt leader, long
     /// before all of its links are known to have failed. If no link works well, the cause is this device or the whole radio, and
-    /// only the demoted and the corrupt ones count.
+    /// the unstable and the slow ones do not count.
     pub fn compute_degraded_mask(&self) -> u16 {
         let degraded = self.compute_mask(|neighbor| {
             neighbor.unstable_end.is_some() || (neighbor.has_slow_link && neighbor.has_late_echo)
         });
         let has_good_link = self.compute_mask(|neighbor| !neighbor.is_failed()) & !degraded != 0;
-        self.compute_mask(|neighbor| neighbor.is_demoted || neighbor.wrong_answer_time.is_some())
-            | if has_good_link { degraded } else { 0 }
+        self.compute_mask(|neighbor| {
+            neighbor.is_demoted || neighbor.wrong_answer_time.is_some() || neighbor.lost_leader_end.is_some()
+        }) | if has_good_link { degraded } else { 0 }
     }
 
     /// Returns a bit for each poor link. If no link works well, the cause is this device or the whole radio, and no detour helps.
@@ -286,7 +289,13 @@ impl Neighbors {
         );
     }
 
+    /// Records that the link to the leader at `index` has failed. Two such links depose it, before its others have failed.
+    pub fn record_lost_leader(&mut self, environment: &Environment, index: usize) {
+        self.0[index].lost_leader_end = Some(environment.now + environment.timing.get_round_timeout());
+    }
+
     pub fn set_responsive(&mut self, index: usize, is_responsive: bool) {
+        self.0[index].lost_leader_end.take_if(|_| is_responsive);
         self.0[index].is_unresponsive = !is_responsive;
         // The link explains the silence.
         self.0[index].is_silent &= is_responsive;
@@ -454,7 +463,9 @@ impl Neighbors {
                 neighbor.inbound_budget.refill_end = environment.now;
             }
             neighbor.violation_end.take_if(|end| environment.poll_deadline(Timer::ViolationPenalty, *end));
-            neighbor.unstable_end.take_if(|end| environment.poll_deadline(Timer::InstabilityPenalty, *end));
+            for end in [&mut neighbor.unstable_end, &mut neighbor.lost_leader_end] {
+                end.take_if(|end| environment.poll_deadline(Timer::InstabilityPenalty, *end));
+            }
             if neighbor.is_unresponsive {
                 // No echo can show a repair, so the verdict expires. The neighbors that still hear the device keep testing it.
                 let period = environment.mesh.get_policy().period;

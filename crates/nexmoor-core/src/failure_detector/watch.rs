@@ -1,7 +1,7 @@
 //! Probes the neighbors that lead a committee, while the binding round runs or a record waits for another round.
 //!
 //! A link notices its peer's death only under traffic. A leader that has received all it needs gets none, and a source turns
-//! to the next member only once all links of that leader have failed. With the probes, those links fail at the same time.
+//! to the next member only once two links of that leader have failed. With the probes, those links fail at the same time.
 
 use crate::environment::CyclePosition;
 use crate::manifest::{Medium, Radio};

@@ -157,7 +157,7 @@ impl Configuration {
         selector.busy =
             configuration.list_committees().flat_map(|committee| committee.members.clone()).collect();
         for &shard in mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none()) {
-            let site = selector.select_collecting_site(shard, &[]);
+            let site = selector.select_collecting_site(shard);
             selector.busy.extend(&site.members);
             configuration.collecting_sites.insert(shard, site);
         }

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::selection::Selector;
+use super::selection::{Selector, Shape};
 use super::{can_sign, get_site_size};
 use crate::manifest::{Committee, Configuration, Sites};
 use crate::wire::Threshold;
@@ -84,11 +84,20 @@ impl Sites {
 }
 
 impl Selector<'_> {
-    /// Returns a site that can sign, if `site` has a failed member.
-    fn repair_collecting_site(&mut self, shard: ZoneId, site: &Committee) -> Option<Committee> {
-        (self.count_failed(site) > 0).then_some(())?;
+    /// Returns a site that can sign, if `site` has a failed member. Its new members are devices of `shard`, since every record
+    /// would cross one bottleneck to a site outside it. While fewer of those are present than a site has members, it stays.
+    fn repair_collecting_site(
+        &mut self,
+        (shard, site): (ZoneId, &Committee),
+        is_present: &dyn Fn(NodeId) -> bool,
+    ) -> Option<Committee> {
+        let (mesh, size) = (self.mesh, get_site_size(self.mesh));
+        let present_count = mesh.get_zone_nodes(shard).iter().filter(|node| is_present(**node)).count();
+        (self.count_failed(site) > 0 && present_count >= size).then_some(())?;
+        let shape = Shape { shard: Some(shard), ..Shape::new(mesh.get_anchor(shard), size, Vec::new()) };
         [&site.members[..], &[]].into_iter().find_map(|previous| {
-            Some(self.select_collecting_site(shard, previous)).filter(|next| self.is_working_site(next))
+            Some(self.select_committee(&shape, previous))
+                .filter(|next| next.members.len() == size && self.is_working_site(next))
         })
     }
 
@@ -204,6 +213,10 @@ impl Configuration {
                 Vec::from_iter(roots.filter(|(other, _)| *other != index).map(|(_, root)| root.clone()));
             let next = match is_whole(planned_root) {
                 true => planned_root.clone(),
+                // Its replacement would lie outside the other root's farms, far from the center when the partition ends.
+                false if !availability.has_quorum && selector.count_failed(root) == root.members.len() => {
+                    continue;
+                }
                 false if selector.count_failed(root) > 0 => selector.repair_root(root, &others),
                 false => continue,
             };
@@ -241,7 +254,7 @@ impl Configuration {
                 true if repair.confirm_return(availability, &site.members, &planned_site.members) => {
                     Some(planned_site.clone())
                 }
-                _ if availability.has_quorum => selector.repair_collecting_site(*shard, site),
+                _ if availability.has_quorum => selector.repair_collecting_site((*shard, site), is_present),
                 _ => None,
             };
             if let Some(next) = next
@@ -288,4 +301,29 @@ fn restore_site(current: &Sites, planned: &Sites, is_present: &dyn Fn(NodeId) ->
         sites.0.splice(index..(index + 1).min(current.0.len()), [site.clone()]);
     }
     sites
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manifest::alternates::tests::create_ring;
+
+    #[test]
+    fn a_root_without_a_live_member_is_replaced_only_with_a_quorum() {
+        let mesh = create_ring();
+        let planned = mesh.get_first_configuration();
+        let is_failed = &|node| planned.roots[1].contains(node);
+        let is_replaced = |has_quorum| {
+            let availability = Availability {
+                is_failed,
+                is_reserve: &|_| false,
+                is_present: &|node| !is_failed(node),
+                is_responsive: &|_| false,
+                unreadable_regions: &[],
+                has_quorum,
+            };
+            planned.replace_members(&mesh, &availability).configuration.roots[1] != planned.roots[1]
+        };
+        assert_eq!([true, false].map(is_replaced), [true, false]);
+    }
 }

@@ -21,12 +21,14 @@ pub(super) struct Shape {
     pub domain_limit: usize,
     /// The members of the region's other sites, or of the other root. They are never selected, and their farms are avoided.
     pub others: Vec<NodeId>,
+    /// The shard that holds every added member, if they are restricted to one.
+    pub shard: Option<ZoneId>,
 }
 
 impl Shape {
     /// Returns the shape of a committee without a limit for each farm.
     pub fn new(anchor: NodeId, size: usize, others: Vec<NodeId>) -> Self {
-        Self { anchor, size, domain_limit: size, others }
+        Self { anchor, size, domain_limit: size, others, shard: None }
     }
 }
 
@@ -114,6 +116,7 @@ impl<'a> Selector<'a> {
             let best = candidates
                 .iter()
                 .filter(|(node, _)| !members.contains(node) && !shape.others.contains(node))
+                .filter(|(node, _)| shape.shard.is_none_or(|shard| self.mesh.get_node_shard(*node) == shard))
                 .min_by_key(get_rank);
             members.extend(best.map(|(node, _)| *node));
         }
@@ -198,9 +201,10 @@ impl<'a> Selector<'a> {
         self.select_committee(&Shape::new(anchor, get_site_size(mesh), others), previous)
     }
 
-    pub fn select_collecting_site(&mut self, shard: ZoneId, previous: &[NodeId]) -> Committee {
+    /// Selects the planned collecting site of `shard`, which may extend into an adjacent shard.
+    pub fn select_collecting_site(&mut self, shard: ZoneId) -> Committee {
         let shape = Shape::new(self.mesh.get_anchor(shard), get_site_size(self.mesh), Vec::new());
-        self.select_committee(&shape, previous)
+        self.select_committee(&shape, &[])
     }
 
     /// Selects a root committee outside the farms of `others`, so that no farm holds all of them.

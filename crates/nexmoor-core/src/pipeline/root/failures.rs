@@ -8,7 +8,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::prober::{MAX_ADDED_COUNT, Prober};
-use super::proposal::repair_configuration;
+use super::proposal::{has_quorum, repair_configuration};
 use crate::crypto::Digest;
 use crate::manifest::{Committee, Configuration, PathSearch, Repair};
 use crate::rpc::{OutboundRequest, ProbeTarget, RetryPolicy, Topic};
@@ -21,7 +21,7 @@ use crate::wire::{
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The devices around the candidates of which the absent and unreachable ones are probed with them.
-const NEARBY_NODE_COUNT: usize = 128;
+const NEARBY_NODE_COUNT: usize = 256;
 /// The rounds that returns start in one cycle: one for each site of a region, and one for the other committees.
 const MAX_RETURN_ROUND_COUNT: usize = 4;
 
@@ -108,7 +108,7 @@ pub(crate) struct EvictionMonitor {
     candidates: (Round, BTreeSet<NodeId>),
     /// Those of `candidates` that were unreachable in the previous pass.
     unreachable_candidates: NodeSet,
-    /// From when each site member that was unreachable during a stall is probed again, or `None` until it returns.
+    /// From when each unheard member that was unreachable is probed again, or `None` until it returns.
     probe_times: BTreeMap<NodeId, Option<Instant>>,
     /// The latest report of each root member for the next round.
     reports: BTreeMap<NodeId, Arc<Signed<FailureReport>>>,
@@ -173,8 +173,10 @@ impl EvictionMonitor {
             prober.is_paused = runtime.environment.precedes_cycle(*request_time) && poll_pause(runtime);
             // When an outage ends, the replies to every witness would congest the recovery. The author asks again if it has to.
             let is_reachable = |node: &NodeId| runtime.transport.is_reachable(&runtime.environment, *node);
-            *suspects =
-                suspects.iter().filter(|node| !(unreachable.contains(*node) && is_reachable(node))).collect();
+            let has_returned = |node: &NodeId| {
+                prober.get_responsive().contains(node) || (unreachable.contains(*node) && is_reachable(node))
+            };
+            *suspects = suspects.iter().filter(|node| !has_returned(node)).collect();
             *unreachable = suspects.iter().filter(|node| !is_reachable(node)).collect();
             if prober.poll_probes(runtime, ProbeTarget::Suspects(*author), suspects, MAX_ADDED_COUNT)
                 && core::mem::take(is_reply_due)
@@ -336,17 +338,15 @@ impl EvictionMonitor {
                     && !self.candidates.1.contains(node)
                     && !runtime.transport.is_reachable(&runtime.environment, *node)
             };
-            let nearby = Vec::from_iter(
-                search.map(|(node, _)| node).take(NEARBY_NODE_COUNT).filter(is_new).take(MAX_ADDED_COUNT),
-            );
+            let nearby = Vec::from_iter(search.map(|(node, _)| node).take(NEARBY_NODE_COUNT).filter(is_new));
             self.candidates.1.extend(unconfirmed.into_iter().chain(nearby));
             self.is_resolved = false;
         }
     }
 
-    /// Returns those site `members` of the stalled regions that are probed. An outage explains the silence of one that has just
+    /// Returns those of the unheard `members` that are probed. An outage explains the silence of one that has just
     /// returned, and its replies to every root member would congest the recovery. So it first gets the time for its work.
-    fn select_stalled_members(
+    fn select_probed_members(
         &mut self,
         runtime: &mut Runtime,
         mut members: BTreeSet<NodeId>,
@@ -393,16 +393,25 @@ impl EvictionMonitor {
                 header.membership.absent.contains(*node) || header.membership.missing.contains(*node)
             })
         };
-        let members = configuration.list_committees().flat_map(|committee| &committee.members).copied();
+        // No round without a quorum replaces a collecting member.
+        let missing_count = previous.get_header().map_or(0, |header| header.membership.missing.get_count());
+        let is_repaired = |committee: &&Committee| {
+            has_quorum(&mesh, missing_count)
+                || configuration.collecting_sites.values().all(|site| site != *committee)
+        };
+        let members =
+            configuration.list_committees().filter(is_repaired).flat_map(|committee| &committee.members);
         self.reported_regions.retain(|_, (round, expiry)| {
             *round == runtime.get_next_round()
                 && !runtime.environment.poll_deadline(Timer::SuspectReportExpiry, *expiry)
         });
         let regions =
             BTreeSet::from_iter(stalled_regions.iter().chain(self.reported_regions.keys()).copied());
-        let stalled =
-            regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members());
-        let stalled = self.select_stalled_members(runtime, stalled.collect());
+        let stalled = BTreeSet::from_iter(
+            regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members()),
+        );
+        let unheard = members.copied().filter(is_silent).chain(stalled.iter().copied()).collect();
+        let members = self.select_probed_members(runtime, unheard);
         // No round lists a suspended member as absent, so only a probe shows whether it can still vote.
         let is_suspended = |node: &NodeId| {
             previous.get_header().is_some_and(|header| header.membership.suspended.contains(*node))
@@ -414,9 +423,11 @@ impl EvictionMonitor {
         self.unreachable_candidates =
             self.candidates.1.iter().copied().filter(|node| !is_reachable(node)).collect();
         // Long queues explain the silence of a reachable device, and its replies to every root member would lengthen them.
-        let is_suspect = |node: &NodeId| !runtime.environment.is_congested() || !is_reachable(node);
-        let unheard = members.filter(is_silent).chain(reserves).chain(self.candidates.1.iter().copied());
-        let suspects = unheard.filter(is_suspect).chain(stalled).collect();
+        let is_suspect = |node: &NodeId| {
+            !runtime.environment.is_congested() || !is_reachable(node) || stalled.contains(node)
+        };
+        let unheard = members.into_iter().chain(reserves).chain(self.candidates.1.iter().copied());
+        let suspects = unheard.filter(is_suspect).collect();
         self.prober.is_paused = regions.is_empty() && !runtime.needs_full_poll() && poll_pause(runtime);
         let has_results = self.prober.poll_probes(runtime, ProbeTarget::AbsentMembers, &suspects, usize::MAX);
         self.request_reports(runtime, root, is_leading);

@@ -2,6 +2,7 @@
 
 mod chain;
 mod losses;
+mod partitions;
 mod repair;
 mod survivors;
 

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
+use nexmoor_core::wire::Message;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{create_scenario, has_binding_answers};
-use crate::schedules::{SETTLE_S, get_total, inject_fault};
+use crate::schedules::{SETTLE_S, edit_messages, get_total, inject_fault};
 use crate::support::get_seeds;
 
 const NODE_COUNT: u32 = 24;
@@ -155,4 +156,26 @@ fn no_route_circles_a_ring_to_avoid_a_degraded_device() {
         simulation.get_time_s() - 300.0 - WINDOW_S
     });
     assert!(twice_s < 1.5 * once_s, "{twice_s} s after two restarts, and {once_s} s after one");
+}
+
+#[test]
+fn two_failed_links_depose_a_leader_whose_other_neighbors_report_nothing() {
+    let mut simulation = super::start_settled_mesh(&super::create_regions());
+    simulation.run_until(super::PERIOD_S + super::WINDOW_S);
+    let (mesh, proposer) = (simulation.get_mesh().clone(), simulation.find_leader(Role::Proposer));
+    let silent = Vec::from_iter(mesh.get_neighbors(proposer).iter().skip(4).map(|neighbor| neighbor.node));
+    edit_messages(
+        &mut simulation,
+        silent.clone(),
+        move |message| !matches!(message, Message::LinkReport(signed, _) if silent.contains(&signed.content.node)),
+    );
+    inject_fault(&mut simulation, FaultKind::Crash, &[proposer], Fault::NEVER_S);
+    let is_bound = |simulation: &Simulation| {
+        mesh.get_nodes().all(|node| node == proposer || has_binding_answers(simulation, node))
+    };
+    let timeout_s = mesh.get_round_timeout().as_secs_f64();
+    assert!(
+        simulation.wait_until(timeout_s, is_bound),
+        "the successor has waited for its turn, {timeout_s} s"
+    );
 }
