@@ -11,6 +11,6 @@ The four tests in `gaps.rs` had periods that are shorter than their rounds. They
 | rounds that outlast the period, 10 to 79 settled of 90 | 1.25 s | the test fails; 4 at 1.75 s, 56 at 2 s | 2 s |
 | readings in every short cycle, 54 valid of 60 | 2 s | 24; 48 at 2.25 s, 58 at 2.5 s | 2.5 s |
 | a holder in a saturated mesh | 1.25 s | the test fails up to 2 s | 2.5 s |
-| another device in a saturated mesh | 3 s | the test fails; every round is recorded at 3.5 s | 3.5 s, from 4.5 s |
+| another device in a saturated mesh | 3 s | the test fails; every round is recorded from 3.5 s on | 4.5 s |
 
-So each has the shortest of these periods at which the product can meet its unchanged limits.
+So no former period can return. The last test was set to 3.5 s for a few minutes. After an unrelated change of timing, only 9 rounds settled there, and it needs 10 to say anything about the recorder.

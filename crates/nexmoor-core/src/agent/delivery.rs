@@ -52,7 +52,8 @@ impl Agent {
     pub(super) fn observe_cycle(&mut self) -> CycleView {
         let view = self.build_cycle_view();
         let Protocol { runtime, deliveries, .. } = &mut self.protocol;
-        if deliveries.observe_cycle(&mut runtime.store, &view, runtime.environment.mesh.get_policy())
+        let schedule = (runtime.environment.mesh.get_policy(), runtime.environment.get_mesh_time());
+        if deliveries.observe_cycle(&mut runtime.store, &view, schedule)
             && deliveries.has_backlog(&runtime.store)
         {
             runtime.environment.request_pass();

@@ -85,10 +85,15 @@ impl Deliveries {
 
     /// Follows the current cycle, and returns whether entries may have been added. Only a device with claims starts a write
     /// for that. On any other, the changes become durable with the next write, such as that of a reading.
-    pub fn observe_cycle(&mut self, store: &mut Store, view: &CycleView, policy: &Policy) -> bool {
+    pub fn observe_cycle(
+        &mut self,
+        store: &mut Store,
+        view: &CycleView,
+        schedule: (&Policy, Duration),
+    ) -> bool {
         let accounts = store.modify_accounts();
         let has_changed = self.claims.observe_cycle(accounts, view);
-        let is_redated = self.unchecked_dates.correct_dates(accounts, self.claims.boot, view, policy);
+        let is_redated = self.unchecked_dates.correct_dates(accounts, self.claims.boot, view, schedule);
         if is_redated {
             self.revision = Some(store.request_revision());
         } else if has_changed && accounts.latest_claim.is_some() {

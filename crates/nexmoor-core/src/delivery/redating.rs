@@ -5,7 +5,6 @@
 use alloc::collections::VecDeque;
 
 use super::accounts::Receipt;
-use super::claims::get_cycle_bounds_ms;
 use super::{Accounts, CycleView, Entry, Event};
 use crate::Instant;
 use crate::manifest::Policy;
@@ -34,17 +33,15 @@ impl UncheckedDates {
         accounts: &mut Accounts,
         boot: [u8; 6],
         view: &CycleView,
-        policy: &Policy,
+        (policy, mesh_time): (&Policy, Duration),
     ) -> bool {
-        let ([now, cycle_start], mut has_changed) = (view.times, false);
+        let ([now, _], mut has_changed) = (view.times, false);
         while (view.allocation.is_some() || view.is_unallocated)
             && let Some(&(entry, report_time, age)) = self.deliveries.back()
             && let Event::Delivered { id, .. } = entry.event
             && accounts.has_room()
         {
             self.deliveries.pop_back();
-            let mesh_time =
-                Duration::from_millis(get_cycle_bounds_ms(policy, view.cycle)[0]) + (now - cycle_start);
             let time_ms =
                 mesh_time.saturating_sub((now - report_time).saturating_add(age)).as_millis() as u64;
             let time = Duration::from_millis(time_ms);

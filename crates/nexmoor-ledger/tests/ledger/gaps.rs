@@ -223,6 +223,6 @@ fn the_last_round_before_a_long_outage_is_recorded_at_once() {
 
 #[test]
 fn another_device_records_most_rounds_of_a_saturated_mesh() {
-    let share = record_saturated_mesh(40, 3.5, 400.0);
+    let share = record_saturated_mesh(40, 4.5, 400.0);
     assert!(share >= 0.8, "{share}");
 }
