@@ -49,7 +49,7 @@ fn classify_item(item: &Item) -> Option<StepKind> {
         Item::Vote(_) => StepKind::Vote,
         Item::Decision(_) => StepKind::Decision,
         Item::Aggregate(_) | Item::PhaseResult(..) | Item::Commit(_) => StepKind::Phase,
-        Item::Outcome(_) | Item::OutcomePiece(_) => StepKind::Outcome,
+        Item::Outcome(_) | Item::ShardOutcome(..) | Item::OutcomePiece(_) => StepKind::Outcome,
         Item::Request(signed) => match signed.content.body {
             RequestBody::SignShardBatch { .. }
             | RequestBody::SignBatch { .. }

@@ -145,7 +145,7 @@ impl Batches {
     }
 
     /// Returns the shard batches of this round and cycle.
-    pub(super) fn list_shard_batches(&self, runtime: &Runtime) -> impl Iterator<Item = &Arc<AttestedChunk>> {
+    pub fn list_shard_batches(&self, runtime: &Runtime) -> impl Iterator<Item = &Arc<AttestedChunk>> {
         self.chunks.list_attested(runtime.environment.get_cycle_start())
     }
 

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::state_sync::TableSync;
 use crate::transport::Arrival;
-use crate::wire::{ConfirmationStatus, Dependency, Item, PackedShardBatch, Progress, RequestBody};
+use crate::wire::{ConfirmationStatus, Dependency, Item, OutcomeQuery, PackedShardBatch, RequestBody};
 use crate::{Mesh, NodeId, ZoneId};
 
 pub(super) struct SiteMember {
@@ -69,7 +69,7 @@ impl SiteMember {
         let Item::Record { record, .. } = &arrival.item else { return };
         self.tables.is_urgent = true;
         if self.leader.handle_record(runtime, &self.batches, arrival) {
-            self.stages.handle_fetch(runtime, computations, record.content.node, (&[], true), false);
+            self.stages.handle_fetch(runtime, computations, (record.content.node, None), (&[], true), false);
         }
     }
 
@@ -100,34 +100,59 @@ impl SiteMember {
         Verdict::Done
     }
 
-    /// Answers a device's fetch of the outcomes that it has not `held`, or tells it to ask the next member. Returns false
-    /// if this member may have missed a decision.
+    /// Answers the fetch of outcomes in `arrival`, or tells its source to ask the next member. Returns false if this member may
+    /// have missed a decision.
     pub fn handle_fetch(
         &mut self,
         runtime: &mut Runtime,
         computations: &mut Computations,
         arrival: &Arrival,
-        (held, needs_entry): (&[Option<Progress>; 2], bool),
     ) -> bool {
         self.tables.is_urgent = true;
-        let configuration = runtime.get_configuration();
-        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+        let (sites, source) = (configuration.get_sites(&mesh, self.region), arrival.source);
+        let (id, relay, queries) = match &arrival.item {
+            &Item::FetchOutcome { held, needs_entry } => {
+                let query = OutcomeQuery { held, needs_entry, is_repetition: arrival.is_repetition };
+                (
+                    Item::compute_fetch_id((&held, needs_entry), &sites.list_members()),
+                    None,
+                    Vec::from([(source, query)]),
+                )
+            }
+            // Any other source could direct the replies for a whole shard to itself.
+            Item::ShardFetch(fetch)
+                if configuration.get_collecting_site(&mesh, fetch.shard).contains(source) =>
+            {
+                let find_query = |node: &NodeId| {
+                    Some((*node, fetch.queries.iter().find(|(_, nodes)| nodes.contains(*node))?.0))
+                };
+                (
+                    fetch.compute_id(),
+                    Some(source),
+                    mesh.get_zone_nodes(fetch.shard).iter().filter_map(find_query).collect(),
+                )
+            }
+            _ => return true,
+        };
         let can_lead =
             !sites.contains(runtime.environment.node) || runtime.can_lead(sites, runtime.environment.node);
-        let has_outcome = can_lead
-            && self.stages.handle_fetch(
+        let mut has_outcomes = can_lead;
+        for (node, OutcomeQuery { held, needs_entry, is_repetition }) in
+            queries.into_iter().filter(|_| can_lead)
+        {
+            has_outcomes &= self.stages.handle_fetch(
                 runtime,
                 computations,
-                arrival.source,
-                (held, needs_entry),
-                arrival.is_repetition,
+                (node, relay),
+                (&held, needs_entry),
+                is_repetition,
             );
-        let is_refused = !can_lead || (!has_outcome && computations.lacks_binding_round(runtime));
-        if is_refused {
-            let id = Item::compute_fetch_id((held, needs_entry), &sites.list_members());
-            runtime.send_confirmation(arrival.source, id, ConfirmationStatus::Unable);
         }
-        has_outcome || !can_lead
+        if !can_lead || (!has_outcomes && computations.lacks_binding_round(runtime)) {
+            runtime.send_confirmation(source, id, ConfirmationStatus::Unable);
+        }
+        has_outcomes || !can_lead
     }
 
     /// Handles a request that names this region, and the next round if it names a round.
@@ -223,7 +248,9 @@ impl SiteMember {
 
     /// Does the work that is due. A former member only finishes the rounds in which it was one.
     pub fn advance_member(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
-        if self.stages.advance_tasks(runtime, computations) {
+        let shard_batches =
+            Vec::from_iter(self.batches.list_shard_batches(runtime).map(|chunk| &*chunk.batch));
+        if self.stages.advance_tasks(runtime, computations, &shard_batches) {
             self.leader.request_rerun(runtime.environment.now);
         }
         self.stages.advance_state(runtime, computations);

@@ -38,6 +38,7 @@ pub(crate) enum Topic {
     TimeProof,
     ReadDisk(NodeId),
     FetchOutcome,
+    ShardFetch(ZoneId),
     /// By the hash of what is fetched.
     Fetch(Digest),
     /// Of a table for which no round waits: by its digest, and by whether only one member of this device's site is asked.

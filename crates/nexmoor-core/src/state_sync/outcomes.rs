@@ -13,10 +13,6 @@ use crate::{Instant, Round};
 
 /// The index under which an unusable outcome counts as an announcement, since it suggests that a valid one exists.
 const ROUTED_INDEX: usize = usize::MAX;
-/// During congestion, a device's id selects one of this many times for its fetch.
-const FETCH_SLOT_COUNT: u32 = 32;
-/// Spreads consecutive ids evenly over the range of `u32`.
-const FIBONACCI_HASH_FACTOR: u32 = 2_654_435_761;
 
 /// What the device holds. Each progress has the round of its input snapshot, which is the same at all devices.
 #[derive(Clone, Copy, Default)]
@@ -102,10 +98,7 @@ pub(crate) struct OutcomeSync {
 /// Returns whether a device that has counted its outcome as lost `since` may ask the sites. With shards, those are far away. The
 /// outcome may then still be in a reported queue, or be about to be replaced by that of the scheduled round.
 fn poll_site_fetch(environment: &mut Environment, since: Instant) -> bool {
-    // The devices of a shard ask at different times, so that the reply to the first reaches the others from their neighbors.
-    let slot_index =
-        environment.node.0.wrapping_mul(FIBONACCI_HASH_FACTOR) / (u32::MAX / FETCH_SLOT_COUNT + 1);
-    let delay = environment.get_queueing_allowance() * (FETCH_SLOT_COUNT + slot_index) / FETCH_SLOT_COUNT;
+    let delay = environment.get_queueing_allowance();
     !environment.mesh.has_collecting_sites()
         || (environment.has_spare_time() && environment.poll_deadline(Timer::OutcomeFetch, since + delay))
 }

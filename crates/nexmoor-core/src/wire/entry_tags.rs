@@ -7,13 +7,13 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::crypto::Digest;
 use crate::wire::{Input, RecordVersion, RoundHeader, decode_integers, encode_integers};
+use crate::{NodeId, Round};
 
-/// The number of values of a short tag's hash. With two bits of the sequence, and 0 for a long tag, a code has 32 bits.
+/// The number of values of a short tag's hash. With two bits of the sequence, a code has 32 bits.
 /// Only the hash exposes another input that corrupt firmware has signed under a version that the device remembers.
-const SHORT_HASH_COUNT: u64 = (1 << 30) - 1;
+const SHORT_HASH_COUNT: u64 = 1 << 30;
 
 /// An entry as its device has signed it.
 #[derive(Clone, Copy)]
@@ -33,7 +33,7 @@ impl TaggedEntry<'_> {
     }
 
     /// Returns whether the input counts, as far as `header` shows.
-    fn is_counted_by(self, header: &RoundHeader) -> bool {
+    pub fn is_counted_by(self, header: &RoundHeader) -> bool {
         let membership = &header.membership;
         let sets = [&membership.excluded, &membership.suspended, &membership.missing, &membership.dropped];
         self.input.is_some_and(|input| input.reading.values.is_some())
@@ -47,9 +47,17 @@ impl TaggedEntry<'_> {
 
     /// Returns the short tag, unless `header` does not imply `is_counted`. Any four consecutive records have different ones.
     pub fn compute_short_tag(self, header: &RoundHeader, is_counted: bool) -> Option<EntryTag> {
-        let hash = 1 + self.compute_hash(header, is_counted).to_short() % SHORT_HASH_COUNT;
-        let code = hash << 2 | u64::from(self.record_version.sequence % 4);
-        (is_counted == self.is_counted_by(header)).then_some(EntryTag::Short(code))
+        (is_counted == self.is_counted_by(header)).then(|| self.compute_short_code(header, is_counted))
+    }
+
+    /// Returns the short tag if no set of the membership lists the device. It reads only [`RoundHeader::inputs`] of `header`.
+    pub fn predict_short_tag(self, header: &RoundHeader) -> EntryTag {
+        self.compute_short_code(header, self.input.is_some_and(|input| input.reading.values.is_some()))
+    }
+
+    fn compute_short_code(self, header: &RoundHeader, is_counted: bool) -> EntryTag {
+        let hash = (self.compute_hash(header, is_counted).to_short() % SHORT_HASH_COUNT) as u32;
+        EntryTag::Short((hash << 2) | (self.record_version.sequence % 4))
     }
 
     /// Returns whether the input counts if this entry has `tag`, and otherwise `None`.
@@ -64,48 +72,83 @@ impl TaggedEntry<'_> {
 /// The tag of one entry.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum EntryTag {
-    /// The entry holds the input of its record. The code is never 0.
-    Short(u64),
+    /// The entry holds the input of its record.
+    Short(u32),
     /// A hash of the record version, the input and whether it counts.
     Long([u8; 6]),
 }
 
-/// The tags of consecutive devices.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct EntryTags {
-    /// A column with each short tag, and 0 for the next of `long_tags`.
-    codes: Vec<u8>,
-    long_tags: Vec<[u8; 6]>,
+/// What a part holds for one device.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum TagField {
+    /// The tag.
+    Stated(EntryTag),
+    /// No tag: the entry has had its input in every table from this round on, and the header implies whether that counts. All
+    /// such fields of a part have the same round.
+    UnchangedSince(Round),
+    /// A short tag that the collecting leader computes from its shard batches. No certified part has this field.
+    Derived,
 }
 
-impl FromIterator<EntryTag> for EntryTags {
-    fn from_iter<I: IntoIterator<Item = EntryTag>>(tags: I) -> Self {
+/// The [`TagField`]s of consecutive devices.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EntryTags {
+    /// A column with the variant of each field. The variants that usually share a part have adjacent codes.
+    variants: Vec<u8>,
+    short_tags: Vec<[u8; 4]>,
+    long_tags: Vec<[u8; 6]>,
+    /// The round of [`TagField::UnchangedSince`].
+    base_round: Round,
+}
+
+const DERIVED_CODE: u64 = 0;
+const LONG_CODE: u64 = 1;
+const SHORT_CODE: u64 = 2;
+const UNCHANGED_CODE: u64 = 3;
+
+impl From<EntryTag> for TagField {
+    fn from(tag: EntryTag) -> Self {
+        Self::Stated(tag)
+    }
+}
+
+impl<T: Into<TagField>> FromIterator<T> for EntryTags {
+    fn from_iter<I: IntoIterator<Item = T>>(fields: I) -> Self {
         let (mut encoded, mut codes) = (Self::default(), Vec::new());
-        for tag in tags {
-            match tag {
-                EntryTag::Short(code) => codes.push(code),
-                EntryTag::Long(hash) => {
-                    codes.push(0);
-                    encoded.long_tags.push(hash);
+        for field in fields {
+            codes.push(match field.into() {
+                TagField::Stated(EntryTag::Short(code)) => {
+                    encoded.short_tags.push(code.to_le_bytes());
+                    SHORT_CODE
                 }
-            }
+                TagField::Stated(EntryTag::Long(hash)) => {
+                    encoded.long_tags.push(hash);
+                    LONG_CODE
+                }
+                TagField::UnchangedSince(round) => {
+                    encoded.base_round = round;
+                    UNCHANGED_CODE
+                }
+                TagField::Derived => DERIVED_CODE,
+            });
         }
-        encode_integers(&codes, &mut encoded.codes);
+        encode_integers(&codes, &mut encoded.variants);
         encoded
     }
 }
 
 impl EntryTags {
-    /// Returns the tag at `index`.
-    pub fn find_tag(&self, index: usize) -> Option<EntryTag> {
-        match decode_integers(index + 1, &mut &self.codes[..])?.split_last()? {
-            (0, earlier) => self
-                .long_tags
-                .get(earlier.iter().filter(|code| **code == 0).count())
-                .copied()
-                .map(EntryTag::Long),
-            (code, _) => Some(EntryTag::Short(*code)),
-        }
+    /// Returns the first `count` fields, or `None` if the encoding has fewer.
+    pub fn decode_fields(&self, count: usize) -> Option<Vec<TagField>> {
+        let (mut short_tags, mut long_tags) = (self.short_tags.iter(), self.long_tags.iter());
+        let decode_field = |code| match code {
+            SHORT_CODE => Some(TagField::Stated(EntryTag::Short(u32::from_le_bytes(*short_tags.next()?)))),
+            LONG_CODE => Some(TagField::Stated(EntryTag::Long(*long_tags.next()?))),
+            UNCHANGED_CODE => Some(TagField::UnchangedSince(self.base_round)),
+            DERIVED_CODE => Some(TagField::Derived),
+            _ => None,
+        };
+        decode_integers(count, &mut &self.variants[..])?.into_iter().map(decode_field).collect()
     }
 }
 
@@ -124,16 +167,28 @@ mod tests {
     }
 
     #[test]
-    fn a_short_tag_takes_32_bits_and_a_long_one_48_more() {
+    fn a_short_tag_takes_32_bits_and_a_long_one_48() {
         let header = RoundHeader::default();
-        for (long_count, max_byte_count) in [(0, 248), (3, 264), (60, 365)] {
+        for (long_count, max_byte_count) in [(0, 248), (3, 264), (60, 367)] {
             let tags = Vec::from_iter((0..60).map(|node| match node * 7 % 60 < long_count {
                 true => create_entry(node, node, None).compute_long_tag(&header, false),
                 false => create_entry(node, node, None).compute_short_tag(&header, false).unwrap(),
             }));
-            let encoded = EntryTags::from_iter(tags.iter().copied());
-            assert_eq!((0..60).map(|index| encoded.find_tag(index)).collect::<Option<Vec<_>>>(), Some(tags));
+            let fields = Vec::from_iter(tags.into_iter().map(TagField::Stated));
+            let encoded = EntryTags::from_iter(fields.iter().copied());
+            assert_eq!(encoded.decode_fields(60), Some(fields));
             assert!(encode_value(&encoded).len() <= max_byte_count, "{long_count} long tags");
+        }
+    }
+
+    #[test]
+    fn a_field_without_a_tag_takes_at_most_2_bits() {
+        for field in [TagField::Derived, TagField::UnchangedSince(Round(7))] {
+            let mut fields = alloc::vec![field; 60];
+            fields[9] = TagField::Stated(EntryTag::Long([1; 6]));
+            let encoded = EntryTags::from_iter(fields.iter().copied());
+            assert_eq!(encoded.decode_fields(60), Some(fields));
+            assert!(encode_value(&encoded).len() <= 27, "{field:?}");
         }
     }
 

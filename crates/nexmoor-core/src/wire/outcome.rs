@@ -12,7 +12,7 @@ use crate::crypto::Digest;
 use crate::stage::{Payload, StageError};
 use crate::table::Entry;
 use crate::wire::{
-    EntryTag, EntryTags, NodeSet, OutcomeUpdate, Progress, RoundHeader, StageState, Statement, Vote,
+    EntryTag, EntryTags, NodeSet, OutcomeUpdate, Progress, RoundHeader, StageState, Statement, TagField, Vote,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
@@ -44,10 +44,15 @@ pub struct OutcomePart {
 }
 
 impl OutcomePart {
-    /// Returns the entry tag of `node`, if it is a device of the zone.
-    pub fn find_tag(&self, mesh: &Mesh, node: NodeId) -> Option<EntryTag> {
+    /// Returns the field of `node`, if it is a device of the zone.
+    pub fn find_tag_field(&self, mesh: &Mesh, node: NodeId) -> Option<TagField> {
         let nodes = mesh.has_zone(self.zone).then(|| mesh.get_zone_nodes(self.zone))?;
-        self.entry_tags.find_tag(nodes.iter().position(|other| *other == node)?)
+        self.entry_tags.decode_fields(nodes.iter().position(|other| *other == node)? + 1)?.pop()
+    }
+
+    /// Returns the entry tag of `node`, if the part states one.
+    pub fn find_tag(&self, mesh: &Mesh, node: NodeId) -> Option<EntryTag> {
+        if let TagField::Stated(tag) = self.find_tag_field(mesh, node)? { Some(tag) } else { None }
     }
 
     fn compute_leaf(&self) -> Digest {
@@ -138,19 +143,51 @@ impl Statement for Outcome {
     }
 }
 
+/// The prefix of a shard batch's digest, which selects among the few that one collecting leader holds.
+pub type BatchIdPrefix = [u8; 3];
+
 /// An outcome, its signatures, or both. The outcome travels while the council votes, and only the signatures wait for the decision.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OutcomePiece {
-    /// If set, the recipient passes the piece on to the devices of this zone, whose records it collects.
+    /// If set, the recipient passes the piece on to those devices of this zone whose records it collects.
     pub relayed_zone: Option<ZoneId>,
     /// The devices of that zone that the round excludes. They are neither targets nor relays, and ask their neighbors.
     pub excluded: NodeSet,
+    /// The recipient's own shard batches from which it computes each [`TagField::Derived`], oldest first.
+    pub tag_batches: Vec<BatchIdPrefix>,
     /// The outcome.
     pub outcome: Option<Arc<Outcome>>,
     /// The outcome as a difference from the one that the recipients have been sent last, in place of `outcome`.
     pub update: Option<Arc<OutcomeUpdate>>,
     /// [`Outcome::get_stage_progress`], and the signatures.
     pub signatures: Option<(Progress, Vote)>,
+}
+
+/// The fields of a device's [`Item::FetchOutcome`](super::Item::FetchOutcome), and whether its envelope was a repetition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct OutcomeQuery {
+    pub held: [Option<Progress>; 2],
+    pub needs_entry: bool,
+    pub is_repetition: bool,
+}
+
+/// The fetches that a collecting member has received from its shard and cannot answer itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardFetch {
+    /// The shard.
+    pub shard: ZoneId,
+    /// Distinguishes consecutive fetches with equal `queries`.
+    pub serial: u8,
+    /// Each query with the devices that have sent it.
+    pub queries: Vec<(OutcomeQuery, NodeSet)>,
+}
+
+impl ShardFetch {
+    /// Returns the id by which a storing member refuses the fetch.
+    pub fn compute_id(&self) -> Digest {
+        Digest::compute("shard fetch", self)
+    }
 }
 
 #[cfg(test)]

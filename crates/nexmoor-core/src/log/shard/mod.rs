@@ -284,6 +284,7 @@ impl ShardMember {
             || RequestBody::SignShardBatch { header: batch.header.clone(), selection: selection.clone() };
         if let Some(batch) = runtime.poll_certificate(topic, threshold, batch, build_body) {
             self.latest_signers = batch.to_certificate().signatures.list_signers();
+            runtime.led_batches.insert_batch(&mesh, &batch);
             let chunk = AttestedChunk { digest: batch.get_digest(&mesh), batch, site: self.site.clone() };
             self.collector.handle_certificate(&mesh, chunk);
             runtime.environment.request_pass();

@@ -2,6 +2,8 @@
 
 mod labels;
 mod outcomes;
+mod shard_fetches;
 
 pub(crate) use self::labels::Labels;
 pub(crate) use self::outcomes::{Outcomes, View};
+pub(crate) use self::shard_fetches::{ShardFetches, relay_reply};

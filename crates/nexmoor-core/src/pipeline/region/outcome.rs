@@ -14,8 +14,8 @@ use crate::pipeline::hosting::is_hosted_elsewhere;
 use crate::stage::{Payload, StageError};
 use crate::table::{EntryInput, Table};
 use crate::wire::{
-    EntryTag, Membership, NodeSet, Outcome, OutcomePart, OutcomeScope, Progress, RoundHeader, StageState,
-    TaggedEntry,
+    Membership, NodeSet, Outcome, OutcomePart, OutcomeScope, Progress, Proposal, RoundHeader, StageState,
+    TagField, TaggedEntry,
 };
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
@@ -101,7 +101,7 @@ struct PartBuilder<'a> {
 }
 
 impl PartBuilder<'_> {
-    fn compute_tag(&self, node: NodeId) -> EntryTag {
+    fn compute_tag(&self, node: NodeId) -> TagField {
         let (entry, header) =
             (self.state.table.get_entry(self.mesh, node), &self.computation.snapshot.header);
         let input = entry.input.as_ref().map(EntryInput::to_input);
@@ -110,7 +110,17 @@ impl PartBuilder<'_> {
         let may_be_short = !(entry.is_input_refused || entry.is_faulty || entry.is_unknown)
             && self.scope.long_tagged.as_ref().is_some_and(|nodes| !nodes.contains(node));
         let short_tag = may_be_short.then(|| tagged.compute_short_tag(header, is_counted)).flatten();
-        short_tag.unwrap_or_else(|| tagged.compute_long_tag(header, is_counted))
+        // `revert_presence` can hide a later record from `record_round`, but not a later input from its `round`.
+        let Proposal { round, full_poll_round, .. } = *self.computation.proposal;
+        let is_unchanged = full_poll_round < round
+            && entry.record_round == full_poll_round
+            && entry.input.as_ref().is_some_and(|input| input.round <= full_poll_round);
+        match short_tag {
+            Some(_) if is_unchanged && self.mesh.has_collecting_sites() => {
+                TagField::UnchangedSince(full_poll_round)
+            }
+            tag => TagField::Stated(tag.unwrap_or_else(|| tagged.compute_long_tag(header, is_counted))),
+        }
     }
 
     fn build_part(&self, zone: ZoneId) -> OutcomePart {

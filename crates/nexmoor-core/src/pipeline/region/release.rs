@@ -2,7 +2,7 @@
 //!
 //! A part of a shard with a collecting site travels through that site's leader, which has proven paths to the devices.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -13,6 +13,7 @@ use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::evaluator::Evaluator;
+use crate::pipeline::shard_relay::omit_tags;
 use crate::rpc::Topic;
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -20,8 +21,8 @@ use crate::timer::Timer;
 use crate::topology::PathChoice;
 use crate::transport::{Audience, Delivery};
 use crate::wire::{
-    Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope, OutcomeUpdate,
-    Progress, RequestBody, Signatures, StageState, Statement, Threshold, Vote,
+    BatchIdPrefix, Certificate, ConfirmationStatus, Item, NodeSet, Outcome, OutcomePiece, OutcomeScope,
+    OutcomeUpdate, Progress, RequestBody, ShardBatch, Signatures, StageState, Statement, Threshold, Vote,
 };
 use crate::{Instant, NodeId, ZoneId};
 
@@ -35,6 +36,8 @@ struct Part {
     outcome: Outcome,
     /// The same, with the difference of the header if every recipient can restore that.
     abridged: Outcome,
+    /// The leader of the shard's batches in this round, `abridged` without the tags that it computes, and the batches for that.
+    derived: Option<(NodeId, Outcome, Vec<BatchIdPrefix>)>,
     /// The same as a difference from the part that the recipients have been sent in this round, if there is one.
     update: Option<Arc<OutcomeUpdate>>,
     recipients: Vec<NodeId>,
@@ -50,6 +53,11 @@ struct Part {
 }
 
 impl Part {
+    fn list_forms(&mut self) -> impl Iterator<Item = &mut Outcome> {
+        let derived = self.derived.iter_mut().map(|(_, outcome, _)| outcome);
+        [&mut self.outcome, &mut self.abridged].into_iter().chain(derived)
+    }
+
     /// Sends what the current relay lacks of the outcome and its `signatures`.
     fn send_part(&mut self, runtime: &mut Runtime, signatures: Option<&Signatures>) {
         let (relay, now) = (runtime.select_leader(&self.relays), runtime.environment.now);
@@ -63,8 +71,7 @@ impl Part {
         // A device keeps an outcome without signatures for three local timeouts.
         let is_held =
             sent.is_some_and(|(_, time, _)| now < time + runtime.environment.timing.get_local_timeout() * 2);
-        let is_excluded =
-            |node: &NodeId| relay.is_some() && self.outcome.header.membership.excluded.contains(*node);
+        let mesh = &runtime.environment.mesh;
         let item = match signatures {
             Some(signatures) if relay.is_none() && !is_held && self.update.is_none() => {
                 Item::Outcome(Arc::new(Certificate {
@@ -72,23 +79,55 @@ impl Part {
                     signatures: signatures.clone(),
                 }))
             }
-            _ => Item::OutcomePiece(OutcomePiece {
-                relayed_zone: relay.map(|_| self.outcome.part.zone),
-                excluded: self.recipients.iter().copied().filter(is_excluded).collect(),
-                outcome: (!is_held && self.update.is_none()).then(|| Arc::new(self.abridged.clone())),
-                update: self.update.clone().filter(|_| !is_held),
-                signatures: signatures.map(|signatures| {
-                    let vote =
-                        Vote::new(self.outcome.get_digest(&runtime.environment.mesh), signatures.clone());
-                    (self.outcome.get_stage_progress(), vote)
-                }),
-            }),
+            _ => {
+                // The signatures alone are the same piece for every relay of the region, so they share one multicast.
+                let zone =
+                    if is_held { mesh.get_node_region(self.recipients[0]) } else { self.outcome.part.zone };
+                let excluded = self.outcome.header.membership.excluded.iter();
+                let (outcome, tag_batches) = match &self.derived {
+                    _ if is_held || self.update.is_some() => (None, Vec::new()),
+                    Some((leader, outcome, batches)) if relay == Some(*leader) => {
+                        (Some(outcome), batches.clone())
+                    }
+                    _ => (Some(&self.abridged), Vec::new()),
+                };
+                Item::OutcomePiece(OutcomePiece {
+                    relayed_zone: relay.map(|_| zone),
+                    excluded: excluded
+                        .filter(|node| relay.is_some() && mesh.is_in_zone(*node, zone))
+                        .collect(),
+                    tag_batches,
+                    outcome: outcome.cloned().map(Arc::new),
+                    update: self.update.clone().filter(|_| !is_held),
+                    signatures: signatures.map(|signatures| {
+                        let vote = Vote::new(self.outcome.get_digest(mesh), signatures.clone());
+                        (self.outcome.get_stage_progress(), vote)
+                    }),
+                })
+            }
         };
         runtime.send_item(
             Audience::Each,
             if relay.is_some() { relay.as_slice() } else { &self.recipients },
             &item,
         );
+    }
+
+    /// Sends the certified outcome with its whole header to `fetchers`, through `relay` if there is one.
+    fn send_reply(
+        &self,
+        runtime: &mut Runtime,
+        signatures: &Signatures,
+        relay: Option<NodeId>,
+        fetchers: &[NodeId],
+    ) {
+        let certificate =
+            Arc::new(Certificate { content: self.outcome.clone(), signatures: signatures.clone() });
+        match relay {
+            Some(relay) => runtime
+                .send_reply(relay, &Item::ShardOutcome(certificate, fetchers.iter().copied().collect())),
+            None => runtime.send_item(Audience::Each, fetchers, &Item::Outcome(certificate)),
+        }
     }
 }
 
@@ -103,6 +142,8 @@ pub(super) struct Leadership<'a> {
     pub region: ZoneId,
     pub threshold: &'a Threshold,
     pub base: Option<&'a Base>,
+    /// The shard batches of the undecided round.
+    pub shard_batches: &'a [&'a ShardBatch],
     /// Whether the first signers vote on the complete outcome without a request.
     pub is_eager: bool,
     /// [`Context::omits_iterations`].
@@ -120,6 +161,8 @@ pub(super) struct Release {
     update_bases: Option<Vec<Part>>,
     /// The latest outcome for the whole region.
     certified: Option<(Vec<Part>, Signatures)>,
+    /// The collecting member through which each device has last fetched.
+    fetch_relays: BTreeMap<NodeId, NodeId>,
 }
 
 /// Returns whether the devices need the outcome as it is: the round is complete, only iterations are left, or a stage is slow,
@@ -145,9 +188,20 @@ fn send_early_parts(runtime: &mut Runtime, computation: &Computation, parts: &mu
 
 /// Returns the least time between two releases for fetchers, and between two replies with the same part. In a mesh with shards, it
 /// grows with the reported queues, since a reply that expires in one causes a further fetch.
-fn get_fetch_interval(environment: &Environment) -> Duration {
+pub(crate) fn get_fetch_interval(environment: &Environment) -> Duration {
     environment.timing.get_batch_interval()
         + environment.get_queueing_allowance() / 2 * u32::from(environment.mesh.has_collecting_sites())
+}
+
+/// Returns whether the scheduled round is under way and will replace the outcome of `computation`, which is then not served.
+/// Its replies would share the relays with that round's batches.
+pub(super) fn poll_replacement(runtime: &mut Runtime, computation: &Computation) -> bool {
+    let (environment, position) = (&runtime.environment, runtime.environment.get_cycle_position());
+    environment.mesh.has_collecting_sites()
+        && computation.snapshot.header.get_latest_binding_cycle() != Some(position.cycle)
+        && computation.last_progress
+            < environment.get_cycle_start() + environment.timing.get_binding_start(position.window)
+        && runtime.transport.poll_binding_round(&mut runtime.environment)
 }
 
 /// Returns those of `fetchers` that the next release serves. The cells rotate with the time, so that none is starved.
@@ -208,10 +262,24 @@ fn build_draft(
         let (recipients, mut abridged) =
             (Vec::from_iter(nodes.filter(|node| recipients.contains(node))), outcome.clone());
         base.iter().for_each(|base| base.abridge_header(&mut abridged, &scope, &recipients));
-        let site = computation.configuration.collecting_sites.get(&mesh.get_node_shard(recipients[0]));
-        let relays =
+        let shard = mesh.get_node_shard(recipients[0]);
+        let site = computation.configuration.collecting_sites.get(&shard);
+        let mut relays =
             site.filter(|_| scope.cells.is_none()).map_or_else(Vec::new, |site| site.members.clone());
+        let list_batches = |leader: NodeId| {
+            let batches = leadership.shard_batches.iter().copied();
+            Vec::from_iter(
+                batches.filter(|batch| (batch.header.shard, batch.header.leader) == (shard, leader)),
+            )
+        };
+        // A member that has led a batch of this round has just been heard, and has heard the devices.
+        relays.sort_by_key(|member| list_batches(*member).is_empty());
         let leader = relays.first().copied();
+        let derived = leader.map(|leader| {
+            let mut outcome = abridged.clone();
+            let batches = omit_tags(mesh, &mut outcome, &list_batches(leader));
+            (leader, outcome, batches)
+        });
         let route =
             transport.plan_route(environment, leader.as_slice(), Delivery::Paths(PathChoice::Proven), false);
         let mut nodes = route.get_hops()[1..].iter().map(|hop| &hop.node).chain(&recipients);
@@ -221,7 +289,17 @@ fn build_draft(
             .iter()
             .filter(|earlier| earlier.recipients == recipients)
             .find_map(|earlier| OutcomeUpdate::from_difference(&earlier.outcome, &outcome).map(Arc::new));
-        Part { outcome, abridged, update, recipients, relays, crosses_council, sent: None, reply_time: None }
+        Part {
+            outcome,
+            abridged,
+            derived,
+            update,
+            recipients,
+            relays,
+            crosses_council,
+            sent: None,
+            reply_time: None,
+        }
     };
     Some(Some(Draft { parts: outcomes.into_iter().map(build_part).collect(), scope }))
 }
@@ -268,7 +346,7 @@ impl Release {
             && let Some(Some(mut draft)) =
                 build_draft(runtime, computation, leadership, (&Recipients::All, None), &[])
         {
-            for outcome in draft.parts.iter_mut().flat_map(|part| [&mut part.outcome, &mut part.abridged]) {
+            for outcome in draft.parts.iter_mut().flat_map(Part::list_forms) {
                 outcome.proof.clear();
                 let running =
                     outcome.stages.iter_mut().filter(|state| matches!(state, StageState::Running(_)));
@@ -288,7 +366,7 @@ impl Release {
     pub fn handle_fetch(
         &mut self,
         runtime: &mut Runtime,
-        node: NodeId,
+        (node, relay): (NodeId, Option<NodeId>),
         may_cross: bool,
         usable_progress: Option<Progress>,
     ) {
@@ -303,14 +381,17 @@ impl Release {
         });
         let environment = &runtime.environment;
         let Some((part, signatures)) = released else {
+            self.fetch_relays.remove(&node);
+            self.fetch_relays.extend(relay.map(|relay| (node, relay)));
             return self.releaser.add_fetcher(environment.now, node);
         };
         // The recipient of the previous reply passes it on to the other devices of the part.
         let is_recent = |time: Instant| environment.now < time + get_fetch_interval(environment);
         if !(environment.mesh.has_collecting_sites() && part.reply_time.is_some_and(is_recent)) {
             part.reply_time = Some(environment.now);
-            let certificate = Certificate { content: part.outcome.clone(), signatures: signatures.clone() };
-            runtime.send_reply(node, &Item::Outcome(Arc::new(certificate)));
+            // A collecting member forwards such a fetch only if it lacks the part too, as the other devices then do.
+            let fetchers = if relay.is_some() { &part.recipients[..] } else { &[node] };
+            part.send_reply(runtime, signatures, relay, fetchers);
         }
     }
 
@@ -363,6 +444,9 @@ impl Release {
             .drain(..)
             .chain([Event::Advanced])
             .for_each(|event| self.releaser.handle_event(&context, event));
+        if self.releaser.get_fetch_time().is_some() && poll_replacement(runtime, computation) {
+            self.releaser.drop_fetchers();
+        }
         if !context.is_due
             && self.releaser.is_first_release_pending()
             && mesh.get_region_shards(region).len() > 1
@@ -408,9 +492,19 @@ impl Release {
         if let Some(signatures) = signatures
             && let Some(mut draft) = self.releaser.take_certified(&context, is_served)
         {
-            draft.parts.iter_mut().for_each(|part| part.send_part(runtime, Some(&signatures)));
             if draft.scope.explicit.is_empty() {
+                draft.parts.iter_mut().for_each(|part| part.send_part(runtime, Some(&signatures)));
                 self.certified = Some((draft.parts, signatures));
+            } else {
+                for part in &draft.parts {
+                    let mut fetchers = BTreeMap::<_, Vec<_>>::new();
+                    for node in &part.recipients {
+                        fetchers.entry(self.fetch_relays.remove(node)).or_default().push(*node);
+                    }
+                    fetchers
+                        .iter()
+                        .for_each(|(relay, nodes)| part.send_reply(runtime, &signatures, *relay, nodes));
+                }
             }
             runtime.environment.request_pass();
         }

@@ -1,19 +1,22 @@
 //! Outcomes that travel ahead of their decision, through the collecting leaders of the shards.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::agent::OutboundFilter;
-use nexmoor_core::wire::{AbridgedContent, Envelope, Item, Message, StageState};
-use nexmoor_core::{Instant, NodeId, Round};
+use nexmoor_core::wire::{
+    AbridgedContent, Envelope, Item, Message, OutcomePiece, OutcomeQuery, ShardFetch, StageState, TagField,
+};
+use nexmoor_core::{Instant, Mesh, NodeId, Round};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::shards::{create_shards, select_shard};
 use super::{PERIOD_S, WINDOW_S, has_binding_answers, start_settled_mesh};
 use crate::schedules::{
-    SETTLE_S, clear_edits, edit_items, edit_messages, get_total, inject_fault, observe_messages,
+    SETTLE_S, acknowledge_input, clear_edits, edit_items, edit_messages, get_total, inject_fault,
+    observe_items, observe_messages,
 };
 
 const TOTAL: Option<f64> = Some(192.0);
@@ -100,6 +103,137 @@ fn the_next_collecting_member_relays_the_outcome_if_the_leader_dies_before_the_s
     inject_fault(&mut simulation, FaultKind::Crash, &[leader], PERIOD_S);
     crate::schedules::drop_items_if_sent(&mut simulation, |item| matches!(item, Item::FetchOutcome { .. }));
     assert_binding_total(&mut simulation, SETTLE_S, Some(leader));
+}
+
+/// Returns the distinct items that the agents originate from now on, and for which `is_recorded` holds.
+fn record_items(simulation: &mut Simulation, is_recorded: fn(&Item) -> bool) -> Arc<Mutex<Vec<Item>>> {
+    let items = Arc::new(Mutex::new(Vec::new()));
+    let shared = items.clone();
+    observe_items(simulation, move |item| {
+        let mut items = shared.lock().unwrap();
+        if is_recorded(item) && !items.contains(item) {
+            items.push(item.clone());
+        }
+    });
+    items
+}
+
+/// Returns the tag fields of all parts in `items`.
+fn list_tag_fields(mesh: &Mesh, items: &[Item]) -> Vec<TagField> {
+    let parts = items.iter().filter_map(|item| match item {
+        Item::OutcomePiece(piece) => Some(&piece.outcome.as_ref()?.part),
+        _ => None,
+    });
+    parts
+        .flat_map(|part| part.entry_tags.decode_fields(mesh.get_zone_nodes(part.zone).len()).unwrap())
+        .collect()
+}
+
+fn is_for_relay_or_fetch(item: &Item) -> bool {
+    matches!(item, Item::OutcomePiece(OutcomePiece { relayed_zone: Some(_), .. }) | Item::FetchOutcome { .. })
+}
+
+#[test]
+fn a_site_sends_no_short_tags_and_one_copy_of_its_signatures() {
+    let mut simulation = start_mesh();
+    let (mesh, items) = (simulation.get_mesh().clone(), record_items(&mut simulation, is_for_relay_or_fetch));
+    assert_binding_total(&mut simulation, SETTLE_S, None);
+    let items = items.lock().unwrap();
+    assert_eq!(list_tag_fields(&mesh, &items), vec![TagField::Derived; mesh.get_node_count()]);
+    let is_part = |item: &&Item| matches!(item, Item::OutcomePiece(OutcomePiece { outcome: Some(_), .. }));
+    assert_eq!(items.len() - items.iter().filter(is_part).count(), mesh.get_regions().len());
+}
+
+#[test]
+fn an_extra_round_has_a_tag_only_for_the_changed_entry() {
+    let mut simulation = start_mesh();
+    assert_binding_total(&mut simulation, SETTLE_S, None);
+    simulation.run_for(SETTLE_S);
+    let (mesh, items) = (simulation.get_mesh().clone(), record_items(&mut simulation, is_for_relay_or_fetch));
+    acknowledge_input(&mut simulation, NodeId(0), 3.0);
+    assert!(
+        simulation
+            .wait_until(SETTLE_S, |all| mesh.get_nodes().all(|node| get_total(all, node) == Some(193.0)))
+    );
+    let items = items.lock().unwrap();
+    let fields = list_tag_fields(&mesh, &items);
+    let unchanged_count = fields.iter().filter(|field| matches!(field, TagField::UnchangedSince(_))).count();
+    assert_eq!((fields.len(), unchanged_count), (mesh.get_node_count(), mesh.get_node_count() - 1));
+    assert!(items.iter().all(|item| matches!(item, Item::OutcomePiece(_))), "a device has fetched");
+}
+
+#[test]
+fn a_collecting_leader_that_lacks_the_batches_of_a_part_fetches_it_before_any_device() {
+    let mut simulation = start_mesh();
+    edit_items(&mut simulation, |item| {
+        if let Item::OutcomePiece(piece) = item {
+            piece.tag_batches.iter_mut().for_each(|prefix| prefix[0] ^= 1);
+        }
+        !matches!(item, Item::FetchOutcome { .. })
+    });
+    assert_binding_total(&mut simulation, SETTLE_S / 2.0, None);
+}
+
+#[test]
+fn the_devices_of_a_shard_fetch_through_their_collecting_leader() {
+    let mut simulation = start_mesh();
+    let (mesh, targets) = (simulation.get_mesh().clone(), Arc::new(Mutex::new(BTreeSet::new())));
+    let (shared, shared_mesh) = (targets.clone(), mesh.clone());
+    let fetch_count = Arc::new(AtomicUsize::new(0));
+    let shared_count = fetch_count.clone();
+    edit_messages(&mut simulation, mesh.get_nodes(), move |message| {
+        let Message::Routed(envelope) = message else { return true };
+        match &mut envelope.item {
+            Item::OutcomePiece(piece) => (piece.outcome, piece.update) = (None, None),
+            Item::ShardFetch(fetch) if envelope.trail.is_empty() => {
+                assert!(
+                    fetch
+                        .queries
+                        .iter()
+                        .flat_map(|(_, nodes)| nodes.iter())
+                        .all(|node| shared_mesh.is_in_zone(node, fetch.shard))
+                );
+                shared.lock().unwrap().insert(fetch.shard);
+                shared_count.fetch_add(1, Ordering::Relaxed);
+            }
+            _ => {}
+        }
+        true
+    });
+    assert_binding_total(&mut simulation, SETTLE_S, None);
+    let (shard_count, fetch_count) = (targets.lock().unwrap().len(), fetch_count.load(Ordering::Relaxed));
+    assert!(
+        shard_count >= mesh.get_shards().len() / 2 && fetch_count <= 3 * shard_count,
+        "{fetch_count} fetches of {shard_count} shards"
+    );
+}
+
+#[test]
+fn a_site_serves_no_outcome_of_the_previous_cycle_while_the_scheduled_round_runs() {
+    let mut simulation = start_mesh();
+    let (mesh, reply_count) = (simulation.get_mesh().clone(), Arc::new(AtomicUsize::new(0)));
+    let (shared, is_fetched) = (reply_count.clone(), Arc::new(AtomicBool::new(false)));
+    let flag = is_fetched.clone();
+    // Each shard batch for a storing member becomes a fetch of its whole shard, which also keeps the round from ending.
+    edit_items(&mut simulation, move |item| {
+        match item {
+            Item::ShardBatch { batch, is_offer: true, .. } => {
+                let (shard, query) = (
+                    batch.header.shard,
+                    OutcomeQuery { held: [None; 2], needs_entry: true, is_repetition: true },
+                );
+                let queries = vec![(query, mesh.get_zone_nodes(shard).iter().copied().collect())];
+                *item = Item::ShardFetch(ShardFetch { shard, serial: 0, queries });
+                flag.store(true, Ordering::Relaxed);
+            }
+            Item::Outcome(_) | Item::ShardOutcome(..) => _ = shared.fetch_add(1, Ordering::Relaxed),
+            _ => {}
+        }
+        true
+    });
+    assert!(simulation.wait_until(SETTLE_S, |_| is_fetched.load(Ordering::Relaxed)));
+    simulation.run_for(3.0);
+    assert_eq!(reply_count.load(Ordering::Relaxed), 0);
 }
 
 /// Sends each piece for a collecting site 200 times more, each time for another round.

@@ -11,7 +11,7 @@ use nexmoor_testbed::simulator::Simulation;
 use crate::resilience::shards::{create_shards, select_shard};
 use crate::resilience::{PERIOD_S, WINDOW_S, has_binding_answers, start_settled_mesh};
 use crate::schedules::{
-    SETTLE_S, clear_edits, edit_items, edit_messages, get_total, inject_fault, observe_items,
+    SETTLE_S, clear_edits, edit_items, edit_messages_if_sent, get_total, inject_fault, observe_items,
 };
 
 /// Drops the items for which `is_dropped` holds, and returns the running count of the originated ones for which `is_counted` holds.
@@ -66,19 +66,25 @@ fn the_devices_of_a_shard_that_lack_their_outcome_share_few_replies() {
     simulation.run_until(PERIOD_S + WINDOW_S - 1.0);
     let (count, configuration) =
         (Arc::new(AtomicUsize::new(0)), simulation.get_mesh().get_first_configuration().clone());
-    let (shared, nodes) = (count.clone(), simulation.get_mesh().get_nodes());
     // The signatures without their part make every device fetch. Neighbors pass an outcome on as a repetition.
-    edit_messages(&mut simulation, nodes, move |message| {
-        let Message::Routed(envelope) = message else { return true };
-        match &mut envelope.item {
-            Item::OutcomePiece(piece) => (piece.outcome, piece.update) = (None, None),
-            Item::Outcome(_) if envelope.trail.is_empty() && !envelope.is_repetition => {
-                shared.fetch_add(1, Ordering::Relaxed);
+    for node in simulation.get_mesh().get_nodes() {
+        let (shared, is_collector) =
+            (count.clone(), configuration.collecting_sites.values().any(|site| site.members[0] == node));
+        edit_messages_if_sent(&mut simulation, [node], move |message| {
+            let Message::Routed(envelope) = message else { return true };
+            let is_original = envelope.trail.is_empty() && !envelope.is_repetition;
+            match &mut envelope.item {
+                Item::OutcomePiece(piece) => (piece.outcome, piece.update) = (None, None),
+                // A collecting leader's copies stay in its shard.
+                Item::Outcome(_) if is_collector => {}
+                Item::Outcome(_) | Item::ShardOutcome(..) if is_original => {
+                    _ = shared.fetch_add(1, Ordering::Relaxed)
+                }
+                _ => {}
             }
-            _ => {}
-        }
-        true
-    });
+            true
+        });
+    }
     assert_binding_total(&mut simulation, 192.0);
     let (reply_count, shard_count) = (count.load(Ordering::Relaxed), configuration.collecting_sites.len());
     assert!((1..=4 * shard_count).contains(&reply_count), "{reply_count} replies for {shard_count} shards");
