@@ -62,6 +62,26 @@ Condensing, which narrows the wells' ranges, cost at most one of those runs.
 A manifest applies from its switch, and its period only minutes later, so an aquifer for the new period read the old cycles' volumes as the wrong rate. Keeping both aquifers would double the manifest.
 The stage holds the period of its files instead, and divides by the length of the round's cycle.
 
+## Transient imports
+
+A model tester found transient imports settled 0.3 to 18 m from MODFLOW under a tolerance of 0.1 m, in [six ways](../bugs/modflow/transient_import_drifts.md). Each passed the confirming runs, because those took one time step.
+
+| option | assessment |
+| --- | --- |
+| A rule for each package | Three of the six are slips in the storage, and got one. No rule covers the state of a lake or of the unsaturated zone. |
+| Confirm with the steady equations too | Covers the sill, but no storage term, and a closed basin has no steady solution. Not built. |
+| Replay a season of real cycles | 50,000 steps for each run, and slow aquifers need years. Not built. |
+| Steps that double in length, in both MODFLOW and the linear system | Chosen. 22 steps reach 40 years. Both take the same steps, so the error of discretization cancels. |
+
+A probe is a history of heads, not of rates: the wells are held at their lowest valid head from the first step, and the other heads are cut to their ranges. MODFLOW gets the inflows that this history needs.
+No history in range has lower heads at any time, so one run stands for every rate. A second phase stops the wells, since UZF and lakes do not recover along the path of their fall.
+
+MODFLOW must keep the imported step's boundaries meanwhile. The worker solves the prepared step again and again with other lengths, and restores the step's time before each evaluation of the time series.
+Setting `ISS` to 0 is not enough after a steady period, since UZF sets up its waves only when a stress period begins. So the copy loses its later periods, and gets an empty transient one.
+
+Narrowing cannot help if MODFLOW's heads move while the linear ones stand still, so the first run holds every head, and the import is refused if that fails.
+The confirmation adds about ten runs to an import whose ranges hold, and up to about thirty otherwise. The sill's first well now ends at 18.64 m, against 15.75 m before and 18.71 m for its steady period.
+
 ## Faults of the first importer
 
 It advanced by time, which does not identify a stress period of length 0; it now reads MODFLOW's period counter. Terms that MODFLOW keeps on the right-hand side

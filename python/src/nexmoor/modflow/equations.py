@@ -45,7 +45,7 @@ class Equations:
     is_convertible: NDArray[numpy.bool_]
     """Whether the cell's transmissivity follows its saturated thickness."""
     has_convertible_storage: NDArray[numpy.bool_]
-    """Whether the cell's storage changes when the head crosses its top."""
+    """Whether the cell's storage changes when the head crosses its top or its bottom."""
     storages: NDArray[numpy.float64]
     """The volume that the cell releases per unit of a fall of its head."""
     start_heads: NDArray[numpy.float64]

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from .aquifer import Aquifer, Source, WellRow
 from .equations import Equations, find_library
 from .errors import ModflowError
 from .model import FlowModel, Well
+from .transient_range import TransientCheck
 from .valid_range import (
     PROBE_RISE_M,
     Vector,
@@ -61,6 +63,11 @@ def check_transient_model(model: FlowModel, equations: Equations, condense: bool
         raise ModflowError("condense is True, but a transient aquifer needs the storage of every cell")
     if model.has_compaction():
         raise ModflowError("transient is True, but the storage of the CSUB package is not supported")
+    if package_type := model.find_changing_package():
+        raise ModflowError(
+            f"transient is True, but the {package_type} package changes the aquifer's properties after the first "
+            "time step of stress_period, and the mesh keeps them constant; remove its time series and later periods"
+        )
     if not equations.storages.any():
         raise ModflowError("transient is True, but the model has no storage; add a STO package")
 
@@ -118,7 +125,7 @@ def import_model(
     """Imports the first time step of `stress_period`, from 0, linearized at MODFLOW's solution.
 
     With `transient`, each cycle is a time step with the model's storage, from the heads at the start of a transient
-    `stress_period` or from the solution of a steady one.
+    `stress_period` or from the solution of a steady one. Runs of many time steps confirm its valid heads.
     `period_s` is the workflow's cycle length, in which each allocation is pumped. `length_unit` and `time_unit`
     are for a model that declares none. With `replace_wells`, the allocations replace the model's own extraction
     in the cells where devices pump, and otherwise add to it. `condense` keeps only the rows of the wells' cells;
@@ -157,6 +164,7 @@ def import_model(
     if transient:
         check_transient_model(model, equations, condense)
     system = model.compute_steady_equations() if transient else equations
+    equations = replace(equations, has_convertible_storage=system.has_convertible_storage)
     matrix = unit_flow_m3 / unit_length_m * system.matrix
     recharge = unit_flow_m3 * system.inflows + replaced_pumping_m3
 
@@ -189,6 +197,7 @@ def import_model(
     ranges = intersect_ranges(ranges, stage_ranges)
     if not is_nonlinear:
         has_boundary = numpy.isfinite(intersect_ranges(boundary_ranges, stage_ranges)).any()
+        has_boundary |= transient and (model.has_varying_storage() or equations.has_routed_flow.any())
         head_tolerance_m = boundary_tolerance_m if has_boundary else None
     else:
         well_ranges = compute_well_ranges(
@@ -203,6 +212,19 @@ def import_model(
         ranges = intersect_ranges(ranges, well_ranges)
     if transient:
         check_start_heads(model, equations, ranges)
+        check = TransientCheck(
+            system,
+            is_pumped,
+            numpy.isin(rows, kept_rows),
+            equations.pumping_rates * is_replaced,
+            ranges,
+            period_s / model.get_unit_time_s(time_unit),
+            model.compute_stepped_heads,
+        )
+        confirmed_ranges = check.confirm_ranges(head_tolerance_m or boundary_tolerance_m, unit_length_m)
+        if head_tolerance_m is None and (confirmed_ranges != ranges).any():
+            head_tolerance_m = boundary_tolerance_m
+        ranges = confirmed_ranges
     elif condense is None:
         device_count = len({well.device for well in well_rows})
         condense = len(rows) > MAX_ROWS_PER_DEVICE * device_count and len(kept_rows) ** 2 < matrix.nnz

@@ -9,12 +9,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .errors import ModflowError
-from .worker import RESERVED_ITERATION_COUNT
+from .worker import ADDED_PACKAGE_NAME, RESERVED_ITERATION_COUNT
 
 MIN_OUTER_ITERATION_COUNT = 100
-ADDED_PACKAGE_NAME = "nexmoor_wells"
 WORD_PATTERN = re.compile(r"""'([^']*)'|"([^"]*)"|([^\s,]+)""", re.ASCII)
 PATH_KEYWORD_PATTERN = re.compile("OPEN/CLOSE|FILEIN|FILEOUT", re.IGNORECASE)
+PERIOD_BLOCK_PATTERN = re.compile(
+    rb"^[ \t]*BEGIN[ \t,]+PERIOD[ \t,]+(\d+).*?^[ \t]*END[ \t,]+PERIOD\b[^\n]*",
+    re.IGNORECASE | re.MULTILINE | re.DOTALL,
+)
 EXPLICIT_OPTION_PATTERNS = {
     "NPF6": re.compile(r"^([ \t]*XT3D)[ \t,]+RHS\b", re.IGNORECASE | re.MULTILINE),
     "GNC6": re.compile(r"^([ \t]*)EXPLICIT\b.*", re.IGNORECASE | re.MULTILINE),
@@ -70,6 +73,15 @@ def set_option(blocks: list[Block], block_name: str, option: str, value: object)
     block.lines = [*(line for line in block.lines if split_keywords(line)[0] != option), f"{option} {value}"]
 
 
+def truncate_periods(blocks: list[Block], period: int) -> list[Block]:
+    """Returns the blocks of a TDIS file with the stress periods up to `period`, and then one of length 0."""
+    lines = {
+        "DIMENSIONS": [f"NPER {period + 2}"],
+        "PERIODDATA": [*list_lines(blocks, "PERIODDATA")[: period + 1], "0 1 1"],
+    }
+    return [Block(block.name, block.header, lines.get(block.name, block.lines)) for block in blocks]
+
+
 class InputFiles:
     """The files that mfsim.nam in `directory` refers to, directly or not."""
 
@@ -77,6 +89,9 @@ class InputFiles:
         self._directory = directory
         self._contents: dict[str, bytes] = {}
         self._copy_paths: dict[str, str] = {}
+        self._file_types: dict[str, str] = {}
+        """The type of each package's own file, by the copy's path."""
+        self._time_blocks: list[Block] = []
         self._output_count = 0
         self._has_new_terms = False
         self.package_types: set[str] = set()
@@ -104,6 +119,36 @@ class InputFiles:
         for name, content in (self._contents | {ADDED_PACKAGE_NAME: format_blocks(added_package)}).items():
             (directory / name).parent.mkdir(exist_ok=True)
             (directory / name).write_bytes(content)
+
+    def write_frozen_periods(self, directory: Path, period: int) -> None:
+        """Replaces the stress periods after `period` in a written copy by a transient one of length 0 without new data."""
+        for name, file_type in self._file_types.items():
+            content = PERIOD_BLOCK_PATTERN.sub(
+                lambda block: block[0] if int(block[1]) <= period + 1 else b"", self._contents[name]
+            )
+            if file_type == "STO6":
+                added_block = Block("PERIOD", f"BEGIN PERIOD {period + 2}", ["TRANSIENT"])
+                content += b"\n" + format_blocks([added_block])
+            elif file_type == "TDIS6":
+                content = format_blocks(truncate_periods(self._time_blocks, period))
+            (directory / name).write_bytes(content)
+
+    def find_changing_package(self, period: int) -> str | None:
+        """Returns TVS or TVK if that package changes the aquifer's properties after the first time step of `period`."""
+        for name, file_type in self._file_types.items():
+            if file_type in ("TVS6", "TVK6"):
+                content = self._contents[name]
+                has_series = any(
+                    split_keywords(line)[:1] == ["TS6"] for line in os.fsdecode(content).split("\n")
+                )
+                if has_series or any(
+                    int(text) > period + 1 for text in PERIOD_BLOCK_PATTERN.findall(content)
+                ):
+                    return file_type.removesuffix("6")
+        return None
+
+    def has_file_type(self, file_type: str) -> bool:
+        return file_type in self._file_types.values()
 
     def _resolve_path(self, name: str) -> Path:
         """MODFLOW resolves every path from the simulation's directory. A model from Windows has backslashes."""
@@ -145,7 +190,13 @@ class InputFiles:
             )
         name, file_type = split_words(line)[1], keywords[0]
         if block_name != "MODELS" and file_type != "IMS6":
-            return replace_word(line, 1, self._copy_file(name, file_type))
+            copy_path = self._copy_file(name, file_type)
+            self._file_types[copy_path] = file_type
+            if file_type == "TDIS6":
+                self._time_blocks = self._read_blocks(name)
+                for block in self._time_blocks:
+                    block.lines = [self._copy_line(line, file_type) for line in block.lines]
+            return replace_word(line, 1, copy_path)
         blocks = self._read_blocks(name)
         if file_type == "GWF6":
             self._edit_packages(blocks)
@@ -214,7 +265,10 @@ class InputFiles:
             if keyword == "FILEIN":
                 # Text files have types such as TS6, and binary files such as GWFHEAD or NETCDF.
                 child_type = keywords[index - 1] if keywords[index - 1].endswith("6") else None
-                return replace_word(line, index + 1, self._copy_file(name, child_type))
+                copy_path = self._copy_file(name, child_type)
+                if child_type is not None:
+                    self._file_types[copy_path] = child_type
+                return replace_word(line, index + 1, copy_path)
             if keyword == "OPEN/CLOSE":
                 child_type = None if "(BINARY)" in keywords else file_type
                 return replace_word(line, index + 1, self._copy_file(name, child_type))

@@ -8,10 +8,12 @@ from typing import Any
 
 import flopy
 import numpy
+from numpy.typing import NDArray
 
 from .equations import Equations, build_equations, run_worker
 from .errors import ModflowError
 from .input_files import InputFiles
+from .worker import STEPS_FILE_NAME
 
 METERS_BY_UNIT = {"meters": 1.0, "feet": 0.3048, "centimeters": 0.01}
 SECONDS_BY_UNIT = {"seconds": 1.0, "minutes": 60.0, "hours": 3600.0, "days": 86400.0, "years": 31557600.0}
@@ -92,12 +94,20 @@ class FlowModel:
         )
 
     def _run_copy(
-        self, script_name: str, argument: object, added_inflows: Mapping[int, float], stress_period: int
+        self,
+        script_name: str,
+        argument: object,
+        added_inflows: Mapping[int, float],
+        stress_period: int,
+        steps: Mapping[str, Any] | None = None,
     ) -> dict[str, Any]:
         with tempfile.TemporaryDirectory(prefix="nexmoor-") as directory_name:
             directory = Path(directory_name).resolve()
             wells = [(self.get_cell(node), inflow) for node, inflow in added_inflows.items()]
             self._files.write_directory(directory, wells, stress_period)
+            if steps is not None:
+                self._files.write_frozen_periods(directory, stress_period)
+                numpy.savez(directory / STEPS_FILE_NAME, **steps)
             return run_worker(script_name, directory, self._library, self._files.model_name, argument)
 
     def get_unit_length_m(self, length_unit: str | None) -> float:
@@ -112,6 +122,13 @@ class FlowModel:
 
     def has_compaction(self) -> bool:
         return "CSUB6" in self._files.package_types
+
+    def has_varying_storage(self) -> bool:
+        return self._files.has_file_type("TVS6")
+
+    def find_changing_package(self) -> str | None:
+        """Returns TVS or TVK if that package changes the aquifer's properties after the imported time step."""
+        return self._files.find_changing_package(self._stress_period)
 
     def get_cells_per_layer(self) -> int:
         return int(self._grid.ncpl)
@@ -139,3 +156,16 @@ class FlowModel:
         """Returns the equations of `compute_equations` without their storage term."""
         period = self._stress_period
         return build_equations(self._run_copy("worker.py", f"{period},steady", {}, period))
+
+    def compute_stepped_heads(
+        self, nodes: NDArray[numpy.int_], durations: NDArray[numpy.float64], inflows: NDArray[numpy.float64]
+    ) -> NDArray[numpy.float64]:
+        """Returns the heads of `nodes` after each transient time step, under the boundaries of the imported one.
+
+        Each step has one of `durations`, and adds a row of `inflows` at `nodes`. The first begins at `start_heads`.
+        """
+        period, steps = self._stress_period, {"durations": durations, "inflows": inflows}
+        arrays = self._run_copy(
+            "worker.py", f"{period},steps", dict.fromkeys(nodes.tolist(), 0.0), period, steps
+        )
+        return numpy.asarray(arrays["heads"][:, arrays["nodes"].searchsorted(nodes)])

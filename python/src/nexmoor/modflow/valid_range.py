@@ -53,9 +53,10 @@ def compute_cell_ranges(
     minimums = numpy.where(equations.is_convertible, lows, numpy.where(has_well, bottoms, -numpy.inf))
     minimums[heads <= bottoms] = -numpy.inf
     maximums = numpy.where(equations.is_convertible & (highs < tops), highs, numpy.inf)
-    storage_limits = numpy.where(equations.has_convertible_storage, tops, numpy.nan)
-    minimums = numpy.where(heads > storage_limits, tops, minimums)
-    maximums = numpy.where(heads <= storage_limits, numpy.minimum(maximums, tops), maximums)
+    for levels in (bottoms, tops):
+        storage_limits = numpy.where(equations.has_convertible_storage, levels, numpy.nan)
+        minimums = numpy.where(heads > storage_limits, numpy.maximum(minimums, levels), minimums)
+        maximums = numpy.where(heads <= storage_limits, numpy.minimum(maximums, levels), maximums)
     return numpy.column_stack([minimums, maximums])
 
 

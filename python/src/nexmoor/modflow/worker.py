@@ -1,8 +1,8 @@
-"""Runs a simulation in MODFLOW's shared library, and saves the equations of one time step.
+"""Runs a simulation in MODFLOW's shared library, and saves the equations of one time step or the heads of many.
 
 This is a process of its own because the library exits on an input error.
-Usage: worker.py LIBRARY OUTPUT_PATH MODEL STRESS_PERIOD[,steady], in the simulation's directory. With `steady`, the saved
-equations lack the storage term.
+Usage: worker.py LIBRARY OUTPUT_PATH MODEL STRESS_PERIOD[,steady|,steps], in the simulation's directory. With `steady`,
+the saved equations lack the aquifer's storage term. With `steps`, it saves the heads after the time steps of steps.npz.
 """
 
 import itertools
@@ -17,15 +17,17 @@ from xmipy import XmiWrapper
 RESERVED_ITERATION_COUNT = 32
 """The outer iterations that only formulate the equations, after the time step has converged."""
 HEAD_STEP = 1e-5
+ADDED_PACKAGE_NAME = "nexmoor_wells"
+STEPS_FILE_NAME = "steps.npz"
+"""Has `durations`, and for each of those a row of `inflows` with a rate for each entry of the added package."""
 BOUNDARY_TYPES = ("WEL", "RIV", "DRN", "EVT", "SFR", "LAK", "UZF")
 """The packages whose flow is not linear in the head."""
 ROUTING_TYPES = ("SFR", "LAK", "UZF")
 """The packages that solve for stages or water contents of their own."""
 
 
-def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
-    """Solves the first time step of `stress_period`, and leaves its equations formulated at the solution."""
-    modflow.prepare_time_step(0)
+def advance_to_period(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
+    """Solves the prepared time step and its successors, until the first one of `stress_period` is prepared."""
     # A stress period may have a length of 0, so the time does not identify it.
     while (period := modflow.get_value("TDIS/KPER")[0] - 1) < stress_period:
         modflow.do_time_step()
@@ -35,10 +37,18 @@ def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -
             )
         modflow.finalize_time_step()
         modflow.prepare_time_step(0)
-    modflow.prepare_solve(solution_id)
+
+
+def iterate_to_convergence(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
     iteration_count = int(modflow.get_value(f"SLN_{solution_id}/MXITER")[0]) - RESERVED_ITERATION_COUNT
     if not any(modflow.solve(solution_id) for _ in range(iteration_count)):
         sys.exit(f"stress period {stress_period} did not converge in {iteration_count} outer iterations")
+
+
+def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
+    """Solves the prepared time step, and leaves its equations formulated at the solution."""
+    modflow.prepare_solve(solution_id)
+    iterate_to_convergence(modflow, solution_id, stress_period)
     # Pseudo-transient continuation would add a term to the diagonal.
     modflow.get_value_ptr(f"SLN_{solution_id}/IALLOWPTC")[0] = 0
     modflow.solve(solution_id)
@@ -208,35 +218,67 @@ def compute_storages(modflow: XmiWrapper, model: str, heads: Any) -> Any:
     )
     elastic = specific_storages * (1 if is_coefficient else tops - bottoms)
     saturations = 0 if is_confined_only else ((heads - bottoms) / (tops - bottoms)).clip(0, 1)
-    return areas * numpy.where((cell_types != 0) & (heads <= tops), yields + saturations * elastic, elastic)
+    unconfined = (yields + saturations * elastic) * (heads > bottoms)
+    return areas * numpy.where((cell_types != 0) & (heads <= tops), unconfined, elastic)
 
 
-def save_equations(library: str, output_path: str, model: str, options: str) -> None:
-    stress_period, _, mode = options.partition(",")
-    modflow = XmiWrapper(library)
-    modflow.initialize()
-    solution_id = int(modflow.get_value(f"{model}/IDSOLN")[0])
-    solve_time_step(modflow, solution_id, int(stress_period))
-    heads = modflow.get_value(f"{model}/X")
-    has_all_nodes = modflow.get_value(f"{model}/DIS/NODESUSER")[0] == len(heads)
-    has_storage = modflow.get_value(f"{model}/INSTO")[0] and not modflow.get_value(f"{model}/ISS")[0]
-    storage_types = modflow.get_value(f"{model}/STO/ICONVERT") if has_storage else numpy.zeros(len(heads))
-    start_heads = modflow.get_value(f"{model}/XOLD") if has_storage else heads
-    if mode == "steady":
+def list_user_nodes(modflow: XmiWrapper, model: str) -> Any:
+    """Returns the grid's node number, from 0, of each element of the library's vectors."""
+    node_count = modflow.get_value(f"{model}/DIS/NODES")[0]
+    has_all_nodes = modflow.get_value(f"{model}/DIS/NODESUSER")[0] == node_count
+    return numpy.arange(node_count) if has_all_nodes else modflow.get_value(f"{model}/DIS/NODEUSER") - 1
+
+
+def save_steps(
+    modflow: XmiWrapper, output_path: str, model: str, solution_id: int, stress_period: int
+) -> None:
+    """Takes transient time steps under the boundaries of the prepared one, and saves the heads after each."""
+    start_time, duration, step_number = map(modflow.get_value_ptr, ("TDIS/TOTIMC", "TDIS/DELT", "TDIS/KSTP"))
+    imported_step = start_time[0], duration[0]
+    if modflow.get_value(f"{model}/ISS")[0]:
+        # UZF sets up its waves only at the start of a transient stress period, so the copy has an empty one.
+        advance_to_period(modflow, solution_id, stress_period + 1)
+    heads, steps = [], numpy.load(STEPS_FILE_NAME)
+    for step_duration, inflows in zip(steps["durations"], steps["inflows"], strict=True):
+        # `prepare_solve` advances the heads, stages and water contents, and evaluates the time series.
+        start_time[0], duration[0] = imported_step
+        modflow.prepare_solve(solution_id)
+        duration[0] = step_duration
+        modflow.get_value_ptr(f"{model}/{ADDED_PACKAGE_NAME.upper()}/Q")[:] = inflows
+        iterate_to_convergence(modflow, solution_id, stress_period)
+        modflow.finalize_solve(solution_id)
+        heads.append(modflow.get_value(f"{model}/X"))
+        # TVS applies its change of the storage in time step 1 only.
+        step_number[0] = 2
+    numpy.savez(output_path, nodes=list_user_nodes(modflow, model), heads=heads)
+
+
+def save_equations(
+    modflow: XmiWrapper, output_path: str, model: str, solution_id: int, omits_storage: bool
+) -> None:
+    """Saves the equations of the solved time step. With `omits_storage`, they are for a transient import."""
+    heads, has_storage = modflow.get_value(f"{model}/X"), modflow.get_value(f"{model}/INSTO")[0]
+    is_transient = has_storage and not modflow.get_value(f"{model}/ISS")[0]
+    uses_storage = is_transient or (has_storage and omits_storage)
+    storage_types = modflow.get_value(f"{model}/STO/ICONVERT") if uses_storage else numpy.zeros(len(heads))
+    storages = compute_storages(modflow, model, heads)
+    start_heads = modflow.get_value(f"{model}/XOLD") if is_transient else heads
+    if omits_storage:
+        # ISS = 1 would also move each lake to its equilibrium, and empty the unsaturated zone.
+        modflow.get_value_ptr(f"{model}/INSTO")[0] = 0
         # The library formulates the equations at the current heads, and only then changes those.
-        modflow.get_value_ptr(f"{model}/ISS")[0] = 1
         modflow.solve(solution_id)
     boundaries = list_boundaries(modflow, model)
     numpy.savez(
         output_path,
-        nodes=numpy.arange(len(heads)) if has_all_nodes else modflow.get_value(f"{model}/DIS/NODEUSER") - 1,
+        nodes=list_user_nodes(modflow, model),
         is_unknown=modflow.get_value(f"{model}/IBOUND") > 0,
         heads=heads,
         tops=modflow.get_value(f"{model}/DIS/TOP"),
         bottoms=modflow.get_value(f"{model}/DIS/BOT"),
         is_convertible=modflow.get_value(f"{model}/NPF/ICELLTYPE") != 0,
         has_convertible_storage=storage_types != 0,
-        storages=compute_storages(modflow, model, heads),
+        storages=storages,
         start_heads=start_heads,
         **summarize_boundaries(boundaries, heads),
         **summarize_routed_flows(boundaries, heads),
@@ -244,5 +286,19 @@ def save_equations(library: str, output_path: str, model: str, options: str) -> 
     )
 
 
+def run_simulation(library: str, output_path: str, model: str, options: str) -> None:
+    period_text, _, mode = options.partition(",")
+    modflow, stress_period = XmiWrapper(library), int(period_text)
+    modflow.initialize()
+    solution_id = int(modflow.get_value(f"{model}/IDSOLN")[0])
+    modflow.prepare_time_step(0)
+    advance_to_period(modflow, solution_id, stress_period)
+    if mode == "steps":
+        save_steps(modflow, output_path, model, solution_id, stress_period)
+    else:
+        solve_time_step(modflow, solution_id, stress_period)
+        save_equations(modflow, output_path, model, solution_id, mode == "steady")
+
+
 if __name__ == "__main__":
-    save_equations(*sys.argv[1:])
+    run_simulation(*sys.argv[1:])
