@@ -32,6 +32,7 @@ pub(super) fn observe_time(
     let max_time = time + environment.timing.get_round_timeout() * TIME_ERROR_TIMEOUT_COUNT;
     let [cycle, max_cycle] =
         [time, max_time].map(|time| binding_cycle.unwrap_or(policy.locate_cycle(time).0));
+    let get_start_us = |cycle| u64::try_from(policy.get_cycle_start(cycle).as_micros()).unwrap_or(u64::MAX);
     for (index, status) in state.statuses.iter_mut().enumerate() {
         let Some(stored) = status.get_time().filter(|_| has_timed_state(environment, index)) else {
             continue;
@@ -39,7 +40,7 @@ pub(super) fn observe_time(
         let carried = previous.and_then(|previous| previous.statuses.get(index)?.get_time());
         let carried = carried.filter(|carried| carried.get_latest_cycle() == stored.get_latest_cycle());
         let backward_step = carried.unwrap_or(stored).backward_step;
-        let time = StateTime { backward_step, ..stored }.observe_cycle(cycle, max_cycle);
+        let time = StateTime { backward_step, ..stored }.observe_cycle(cycle, max_cycle, get_start_us);
         if time != stored {
             *status = StateStatus::Timed(time);
         }

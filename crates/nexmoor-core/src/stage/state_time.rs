@@ -24,14 +24,15 @@ pub struct BackwardStep {
     pub earliest_cycle: u64,
     /// The cycle of the latest round.
     pub latest_cycle: u64,
-    /// The cycles by which the clocks must step forward to undo it, or `u64::MAX` once it is [permanent](Self::is_permanent).
-    pub cycle_count: u64,
+    /// The time by which the clocks must step forward to undo it, or `u64::MAX` once it is [permanent](Self::is_permanent).
+    /// It is no number of cycles, since the clocks may have stepped into a schedule with another period.
+    pub length_us: u64,
 }
 
 impl BackwardStep {
     /// Returns whether the clocks have reached the state's time without a correction, so that no later one undoes the step.
     pub fn is_permanent(&self) -> bool {
-        self.cycle_count == u64::MAX
+        self.length_us == u64::MAX
     }
 }
 
@@ -54,31 +55,39 @@ impl StateTime {
     }
 
     /// Returns the time after a round in `cycle`. By the error of that round's clock, it may be in `max_cycle` instead.
+    /// `get_start_us` returns the Unix time at which a cycle starts.
     ///
     /// Only a forward step undoes a backward one. Clocks that run up to the state's time have not been corrected, so the
     /// earlier ones may have been ahead, and the state then includes cycles that never passed.
-    pub(crate) fn observe_cycle(self, cycle: u64, max_cycle: u64) -> Self {
+    pub(crate) fn observe_cycle(self, cycle: u64, max_cycle: u64, get_start_us: impl Fn(u64) -> u64) -> Self {
+        let measure_us = |first: u64, end: u64| get_start_us(end).saturating_sub(get_start_us(first));
         let state_cycle = self.get_latest_cycle();
-        let initial = BackwardStep { earliest_cycle: state_cycle, latest_cycle: state_cycle, cycle_count: 0 };
+        let initial = BackwardStep { earliest_cycle: state_cycle, latest_cycle: state_cycle, length_us: 0 };
         let step = self.backward_step.unwrap_or(initial);
         let advance = cycle.saturating_sub(step.latest_cycle);
-        // A step of a fractional number of periods may cross one more cycle boundary than its exact correction does.
-        let max_advance = advance.saturating_add(u64::from(advance > 1));
+        let [former_period_us, period_us] =
+            [step.latest_cycle, cycle].map(|cycle| measure_us(cycle, cycle.saturating_add(1)));
+        // Both steps are measured between starts of cycles, so an exact correction may fall short by a period of each schedule.
+        let margin_us =
+            period_us.saturating_add(if former_period_us == period_us { 0 } else { former_period_us });
+        let max_advance_us =
+            measure_us(step.latest_cycle, cycle).saturating_add(if advance > 1 { margin_us } else { 0 });
         let backward_step = if max_cycle < step.latest_cycle {
             Some(BackwardStep {
                 earliest_cycle: step.earliest_cycle.min(cycle),
                 latest_cycle: cycle,
-                cycle_count: step.cycle_count.saturating_add(step.latest_cycle - cycle),
+                length_us: step.length_us.saturating_add(measure_us(cycle, step.latest_cycle)),
             })
         } else if step.latest_cycle >= state_cycle || advance == 0 {
             self.backward_step
-        } else if cycle >= state_cycle && max_advance >= step.cycle_count && !step.is_permanent() {
+        } else if cycle >= state_cycle && max_advance_us >= step.length_us && !step.is_permanent() {
             None
         } else {
-            let is_permanent = cycle >= state_cycle || step.is_permanent();
-            let cycle_count =
-                if is_permanent { u64::MAX } else { step.cycle_count.saturating_sub(advance - 1) };
-            Some(BackwardStep { latest_cycle: cycle, cycle_count, ..step })
+            let length_us = match cycle >= state_cycle || step.is_permanent() {
+                true => u64::MAX,
+                false => step.length_us.saturating_sub(measure_us(step.latest_cycle + 1, cycle)),
+            };
+            Some(BackwardStep { latest_cycle: cycle, length_us, ..step })
         };
         Self { backward_step, ..self }
     }
@@ -103,7 +112,7 @@ mod tests {
 
     /// Returns whether the clocks contradict a state of cycle 100 after rounds in `cycles`.
     fn has_backward_step(cycles: impl IntoIterator<Item = u64>) -> bool {
-        let observe = |time: StateTime, cycle| time.observe_cycle(cycle, cycle);
+        let observe = |time: StateTime, cycle| time.observe_cycle(cycle, cycle, |cycle| cycle);
         cycles.into_iter().fold(StateTime::new(100, 0.0), observe).backward_step.is_some()
     }
 
@@ -135,8 +144,20 @@ mod tests {
     fn a_confirmation_dates_the_state_from_the_operators_time() {
         let time = StateTime { deferred_cycle: Some(102), ..StateTime::new(100, 1e-9) };
         let expected = StateTime { cycle: 38, deferred_cycle: Some(40), ..time };
-        assert_eq!(time.observe_cycle(38, 38).confirm_clocks(40), expected);
-        assert_eq!([time.observe_cycle(3, 3).confirm_clocks(105), time.confirm_clocks(40)], [time; 2]);
+        assert_eq!(time.observe_cycle(38, 38, |cycle| cycle).confirm_clocks(40), expected);
+        assert_eq!(
+            [time.observe_cycle(3, 3, |cycle| cycle).confirm_clocks(105), time.confirm_clocks(40)],
+            [time; 2]
+        );
         assert!(time.get_absolute_error() >= 1e-9);
+    }
+
+    #[test]
+    fn an_exact_correction_undoes_a_step_into_a_schedule_with_a_shorter_period() {
+        // Cycles last 1 until cycle 90, and 10 from then on. The clocks are behind by 180 for two of the long cycles.
+        let get_start = |cycle: u64| cycle.min(90) + 10 * cycle.saturating_sub(90);
+        let observe = |time: StateTime, cycle| time.observe_cycle(cycle, cycle, get_start);
+        let time = (10..=30).fold(StateTime::new(100, 0.0), observe);
+        assert!(time.backward_step.is_some() && observe(time, 102).backward_step.is_none());
     }
 }
