@@ -187,3 +187,19 @@ def test_a_model_that_changes_by_itself_is_refused(tmp_path: Path, name: str) ->
     model = basin.write_model(tmp_path / "reference", numpy.zeros((STEP_COUNT, len(WELL_CELLS))))
     assert model.simulation.run_simulation(silent=True)[0]
     assert numpy.ptp(model.output.head().get_alldata(), axis=0).max() > TOLERANCE_M
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: the state forgets that it has left its range"
+)
+def test_known_issue_heads_that_return_to_their_range_keep_the_error_of_the_excursion(tmp_path: Path) -> None:
+    basin, heads_m = Basin(top_m=19.8), None
+    aquifer = basin.import_aquifer(tmp_path / "model")
+    rates = numpy.repeat([[200.0], [200.0], [0.0]], len(WELL_CELLS), axis=1)
+    for row in rates:
+        heads_m = aquifer.compute_heads_m(dict(enumerate(STEP_DAYS * row)), heads_m)
+    model = basin.write_model(tmp_path / "reference", rates)
+    model.simulation.run_simulation(silent=True)
+    errors_m = abs(heads_m - [model.output.head().get_alldata()[-1][cell] for cell in aquifer.cells])
+    minimums, maximums = aquifer.valid_heads_m.T
+    assert errors_m.max() < TOLERANCE_M or ((heads_m < minimums) | (heads_m > maximums)).any()

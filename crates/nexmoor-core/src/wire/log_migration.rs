@@ -101,7 +101,7 @@ pub struct StateVersion {
     pub log_version: u32,
     /// [`StateHeader::round`](super::StateHeader::round).
     pub round: Round,
-    /// False if the state includes `round` without that round's iterations, which no decision has abandoned.
+    /// False if the state includes `round` without that round's iterations and optional stages, which no decision has abandoned.
     pub has_iterations: bool,
 }
 

@@ -22,11 +22,11 @@ use super::{
 };
 use crate::support::get_seeds;
 
-const BALANCE: usize = 2;
+pub(super) const BALANCE: usize = 2;
 /// Device `k` is on farm `k % 3`. These are the farms' allotments, divided by the number of devices in the mesh.
 const ALLOTMENTS: [f64; 3] = [3.3, 2.4, 100.0];
 /// The second farm's allotment resets at each multiple of this many cycles.
-const RESET_CYCLE_COUNT: u64 = 4;
+pub(super) const RESET_CYCLE_COUNT: u64 = 4;
 /// Faults start in the cycles from 1 to this one, and last under three cycles.
 const LAST_FAULT_CYCLE: usize = 6;
 const LAST_CYCLE: usize = 12;
@@ -84,16 +84,16 @@ pub(super) fn start_run(deployment: &Deployment, seed: u64) -> Run {
 
 /// The state of the central solver.
 #[derive(Clone, Debug, PartialEq)]
-struct District {
-    heads: Vec<f64>,
+pub(super) struct District {
+    pub heads: Vec<f64>,
     /// The heads of the last binding round, which curtailment reads also after skipped cycles.
-    bound_heads: Vec<f64>,
-    balances: [f64; 3],
+    pub bound_heads: Vec<f64>,
+    pub balances: [f64; 3],
 }
 
 impl District {
     /// Returns the share of each device, if those for which `is_counted` holds contribute.
-    fn compute_shares(&self, has_curtailment: bool, is_counted: impl Fn(usize) -> bool) -> Vec<f64> {
+    pub fn compute_shares(&self, has_curtailment: bool, is_counted: impl Fn(usize) -> bool) -> Vec<f64> {
         let compute_share = |row: usize, price: f64| {
             let factor = ((self.bound_heads[row] - ZERO_AT) / (FULL_AT - ZERO_AT)).clamp(0.0, 1.0);
             let maximum = get_demand(row) * if has_curtailment { factor } else { 1.0 };
@@ -141,9 +141,15 @@ pub(super) fn check_district(run: &Run, has_curtailment: bool, uncounted_sets: &
     let mut districts = vec![District { bound_heads: heads.clone(), heads, balances: allotments }];
     for cycle in *run.bound_cycles.first().unwrap()..=*run.bound_cycles.last().unwrap() {
         let answers = list_binding_answers(&run.simulation);
-        let answers = answers.filter(|(other, answer)| *other == cycle && answer.reason.is_none());
+        let answers = answers.filter(|(other, answer)| {
+            *other == cycle && answer.reason.is_none() && answer.stage_index <= BALANCE
+        });
         let answers = Vec::from_iter(answers.map(|(_, answer)| answer));
         let sets = match answers.first() {
+            // Curtailment allocates nothing in the round that completes a deferred step.
+            _ if has_curtailment && run.count_pending_devices(cycle) > 0 => {
+                vec![(0..device_count as u32).map(NodeId).collect()]
+            }
             Some(answer) => vec![[&answer.suspended[..], &answer.excluded].concat()],
             None if run.bound_cycles.contains(&cycle) => uncounted_sets.into(),
             None => vec![(0..device_count as u32).map(NodeId).collect()],

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use nexmoor_core::delivery::{DeliveryTime, ReportError};
+use nexmoor_core::distribution::TransferMessage;
 use nexmoor_core::manifest::{Committee, Link};
 use nexmoor_core::wire::Item;
 use nexmoor_core::{Agent, NodeId, Reason};
 use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 
-use super::super::{add_fault, add_link, add_partition, submit_update};
+use super::super::{TransferFirmware, add_fault, add_link, add_partition, submit_update};
 use super::random_faults::{build_district, check_district, count_settled_devices, start_run};
 use super::{ALLOCATION, GROUNDWATER, PERIOD_S, Run};
 use crate::schedules::drop_items;
@@ -316,20 +317,77 @@ fn a_device_that_was_off_at_the_submission_does_not_end_the_wait_for_the_state()
     assert_eq!(run.simulation.get_manifest_version(late), 2);
 }
 
-/// The allocation of cycle 2 is released, a later stage's phase never ends, and the council loses its quorum.
-#[test]
-#[should_panic(expected = "StateLost")]
-fn known_issue_an_epoch_loses_the_state_if_no_site_has_finished_the_last_binding_round() {
-    let deployment = add_steady_solve(build_dense_district(DEVICE_COUNT, "direct"));
-    let mut run = start_district(&deployment);
+/// The allocation of `cycle` is released, no phase of that round ends, and the council loses its quorum.
+fn check_epoch_during_phase(deployment: &Deployment, mut run: Run, cycle: usize) {
     drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
-    run.run_until(2, 15.0);
+    run.run_until(cycle, 15.0);
+    assert!(count_settled_devices(&run, cycle, ALLOCATION) > 0);
     let lost = list_expendable_members(&run, 6);
     crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
-    let entry = submit_epoch(&mut run, &deployment, &lost);
+    let entry = submit_epoch(&mut run, deployment, &lost);
     run.simulation.keep_values(entry, 2);
-    run.run_until(8, 50.0);
+    run.run_until(cycle + 6, 50.0);
     assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+    assert_state_continues(&mut run, "direct", cycle + 7, DEVICE_COUNT);
+}
+
+#[test]
+fn an_epoch_continues_the_state_if_no_site_has_finished_the_last_binding_round() {
+    let deployment = add_steady_solve(build_dense_district(DEVICE_COUNT, "direct"));
+    let mut run = start_district(&deployment);
+    // No balance runs out in cycle 5, so its allocation takes no phase.
+    run.run_until(5, 1.0);
+    check_epoch_during_phase(&deployment, run, 5);
+}
+
+/// Submits an update, and stops every link from a phase of the allocation of cycle 2 until after the switch is due.
+/// With `forges_save`, a corrupt device reports that the state is saved. Otherwise the update starts an epoch.
+fn check_switch_during_partition(forges_save: bool) {
+    let deployment = build_dense_district(DEVICE_COUNT, "direct");
+    let mut run = start_district(&deployment);
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 3.0);
+    if forges_save {
+        let firmware = TransferFirmware(|message| vec![message, TransferMessage::StateSaved { version: 2 }]);
+        run.simulation.update_agent(NodeId(5), |agent, _| agent.set_outbound_filter(Box::new(firmware)));
+        submit_update(&mut run.simulation, &deployment, 0);
+    }
+    run.run_until(2, 12.0);
+    let sides = (0..DEVICE_COUNT as u32).map(|index| vec![NodeId(index)]).collect();
+    let (kind, now_s) = (FaultKind::Partition { sides, one_way: false }, run.simulation.get_time_s());
+    run.simulation.inject_fault(&Fault::new(kind, [], now_s, now_s + 3.0 * PERIOD_S)).unwrap();
+    if !forges_save {
+        submit_epoch(&mut run, &deployment, &[]);
+        (1..DEVICE_COUNT as u32)
+            .for_each(|index| assert_eq!(run.simulation.submit_manifest(NodeId(index), 2), Some(Ok(()))));
+    }
+    run.simulation.keep_values(NodeId(0), 2);
+    run.run_until(8, 50.0);
+    println!("DBG {:?} {}", run.bound_cycles, count_settled_devices(&run, 2, ALLOCATION));
+    assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+}
+
+#[test]
+#[should_panic(expected = "StateLost")]
+fn known_issue_a_rotation_loses_the_state_of_a_round_that_a_partition_interrupts() {
+    check_switch_during_partition(false);
+}
+
+#[test]
+#[should_panic(expected = "StateLost")]
+fn known_issue_a_forged_report_of_the_save_lets_a_switch_overtake_it() {
+    check_switch_during_partition(true);
+}
+
+/// After a skipped cycle, the heads take phases.
+#[test]
+fn an_epoch_defers_the_pumping_of_a_round_whose_heads_are_unfinished() {
+    let deployment = build_dense_district(DEVICE_COUNT, "direct");
+    let mut run = start_district(&deployment);
+    run.run_until(4, 50.0);
+    crash_devices(&mut run, &Vec::from_iter((0..DEVICE_COUNT as u32).map(NodeId)), 69.0);
+    run.run_until(6, 1.0);
+    check_epoch_during_phase(&deployment, run, 6);
 }
 
 #[test]
