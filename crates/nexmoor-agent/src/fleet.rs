@@ -155,6 +155,34 @@ struct SubmissionCheck {
 }
 
 impl SubmissionCheck {
+    /// `stored` is the manifest that `agent` has stored and does not run yet.
+    fn new(
+        agent: &Agent,
+        now: Instant,
+        signed: &SignedManifest,
+        stored: Option<&Arc<Mesh>>,
+        options: ManifestOptions,
+    ) -> Self {
+        let (running, unix_time) = (agent.get_mesh(), agent.get_mesh_time(now));
+        let times = [unix_time, unix_time + agent.estimate_switch_delay(now, signed)];
+        // `Agent::check_manifest` has refused any other manifest with that version.
+        let is_repeated =
+            stored.is_some_and(|mesh| mesh.get_manifest().version == signed.get_header().version);
+        Self {
+            running: running.clone(),
+            commands: (!is_repeated).then(|| agent.get_command_status()),
+            schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), times)),
+            readiness: agent.get_readiness(now).filter(|_| !is_repeated),
+            council: agent.find_decided_council(),
+            restores_devices: options.restore_devices,
+            starts_epoch: options.start_epoch,
+            has_conflict: (running.get_peers(agent.get_node()).iter())
+                .any(|neighbor| !agent.list_manifest_conflicts(neighbor.node).is_empty()),
+            may_be_stray: stored.is_none()
+                && agent.find_certified_version() != Some(running.get_manifest().version),
+        }
+    }
+
     /// `certified` is the latest manifest that a quorum has run, as far as this device knows.
     fn check_mesh(self, mesh: &Mesh, newest: &Mesh, certified: Option<&Manifest>) -> Result<(), StoreError> {
         let ancestor = match mesh.get_manifest().check_history(newest.get_manifest()) {
@@ -212,8 +240,65 @@ impl SubmissionCheck {
         }
         self.schedule.map(|check| check.check_mesh(mesh)).transpose()?;
         self.readiness.map(|readiness| readiness.check_mesh(mesh)).transpose()?;
+        // A thief of the former operator key may have planned `running`.
+        let planned = mesh.get_manifest();
+        if self.commands.is_some() && planned.get_generation() == running.get_generation() {
+            for earlier in certified.into_iter().chain(ancestor) {
+                planned.check_consent(earlier, planned.list_omitted_overrides(earlier))?;
+            }
+        }
         Ok(())
     }
+}
+
+/// Returns the check that a manifest must pass before `agent` stores it. `submission` is set for a client's manifest.
+fn prepare_check(
+    agent: &Agent,
+    now: Instant,
+    stored: Option<&Arc<Mesh>>,
+    submission: Option<SubmissionCheck>,
+) -> impl FnOnce(&Mesh) -> Result<(), StoreError> + use<> {
+    let (running, certified_version) = (agent.get_mesh().clone(), agent.find_certified_version());
+    // Any later manifest may itself be the stray one, which the mesh's next plan must replace.
+    let certified = std::iter::once(agent.get_signed_manifest())
+        .chain(agent.list_former_manifests())
+        .find(|manifest| Some(manifest.get_header().version) == certified_version)
+        .cloned();
+    let cycle = agent
+        .find_bound_cycle(now)
+        .or_else(|| agent.find_bindable_cycle(now).filter(|_| submission.is_some()));
+    let newest = stored.unwrap_or(&running).clone();
+    // A device out of contact may have missed such a change by an earlier release. A thief may have signed `running`
+    // if the operator key is a later one.
+    let checks_replicas = submission.is_some() && agent.get_status(now).is_in_contact;
+    move |mesh| {
+        let (planned, current) = (mesh.get_manifest(), running.get_manifest());
+        planned.check_descent(newest.get_manifest())?;
+        if checks_replicas && planned.get_generation() == current.get_generation() {
+            planned.check_acknowledgment_rule(current)?;
+        }
+        let certified =
+            certified.map(|signed| signed.to_manifest()).transpose().map_err(ServerError::from)?;
+        certified.as_ref().map(|earlier| planned.check_history(earlier)).transpose()?;
+        submission.map(|check| check.check_mesh(mesh, &newest, certified.as_ref())).transpose()?;
+        check_cycle(planned, current, cycle)
+    }
+}
+
+/// Applies the checks of `PUT /v1/manifest` to `signed` and its `mesh`, for a driver that stores manifests itself.
+/// `stored` is the manifest that `agent` has stored and does not run yet. An error is the message for the operator.
+pub fn check_submission(
+    agent: &Agent,
+    now: Instant,
+    (signed, mesh): (&SignedManifest, &Mesh),
+    stored: Option<&Arc<Mesh>>,
+    options: ManifestOptions,
+) -> Result<(), String> {
+    if !agent.check_manifest(signed.get_header()).map_err(|error| error.to_string())? {
+        return Ok(());
+    }
+    let submission = SubmissionCheck::new(agent, now, signed, stored, options);
+    prepare_check(agent, now, stored, Some(submission))(mesh).map_err(|error| error.to_string())
 }
 
 /// A running mesh, and the Unix times at which a client submitted its next manifest and at which it will have switched.
@@ -480,33 +565,12 @@ impl Fleet {
         delay: Duration,
     ) {
         let (registry, directory, input) = (self.registry.clone(), self.directory.clone(), signed.clone());
-        let (running, certified_version) = (agent.get_mesh(), agent.find_certified_version());
-        // Any later manifest may itself be the stray one, which the mesh's next plan must replace.
-        let certified = std::iter::once(agent.get_signed_manifest())
-            .chain(agent.list_former_manifests())
-            .find(|manifest| Some(manifest.get_header().version) == certified_version)
-            .cloned();
-        let cycle = agent
-            .find_bound_cycle(now)
-            .or_else(|| agent.find_bindable_cycle(now).filter(|_| check.is_some()));
-        let newest = self.stored.as_ref().map_or(running, |stored| &stored.mesh).clone();
+        let check_mesh = prepare_check(agent, now, self.stored.as_ref().map(|stored| &stored.mesh), check);
         let key = self.identity.keys.to_signing_key().verifying_key().to_bytes();
-        let (running, bound_address) = (running.clone(), self.bound_address);
-        // A device out of contact may have missed such a change by an earlier release. A thief may have signed `running`
-        // if the operator key is a later one.
-        let checks_replicas = check.is_some() && agent.get_status(now).is_in_contact;
+        let (running, bound_address) = (agent.get_mesh().clone(), self.bound_address);
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
-            manifest.mesh.get_manifest().check_descent(newest.get_manifest())?;
-            let (planned, current) = (manifest.mesh.get_manifest(), running.get_manifest());
-            if checks_replicas && planned.get_generation() == current.get_generation() {
-                planned.check_acknowledgment_rule(current)?;
-            }
-            let certified =
-                certified.map(|signed| signed.to_manifest()).transpose().map_err(ServerError::from)?;
-            certified.as_ref().map(|earlier| planned.check_history(earlier)).transpose()?;
-            check.map(|check| check.check_mesh(&manifest.mesh, &newest, certified.as_ref())).transpose()?;
-            check_cycle(manifest.mesh.get_manifest(), running.get_manifest(), cycle)?;
+            check_mesh(&manifest.mesh)?;
             bound_address.map(|bound| check_address(&manifest.mesh, &running, &key, bound)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;
             Ok(manifest)
@@ -537,25 +601,8 @@ impl Driver {
         let (reply, receiver) = oneshot::channel();
         match self.agent.check_manifest(signed.get_header()) {
             Ok(true) if self.fleet.writes.is_empty() => {
-                let unix_time = self.agent.get_mesh_time(self.get_now());
-                let times =
-                    [unix_time, unix_time + self.agent.estimate_switch_delay(self.get_now(), &signed)];
-                let running = self.agent.get_mesh();
-                let is_repeated =
-                    self.fleet.stored.iter().any(|stored| stored.signed.get_header() == signed.get_header());
-                let check = SubmissionCheck {
-                    running: running.clone(),
-                    commands: (!is_repeated).then(|| self.agent.get_command_status()),
-                    schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), times)),
-                    readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
-                    council: self.agent.find_decided_council(),
-                    restores_devices: options.restore_devices,
-                    starts_epoch: options.start_epoch,
-                    has_conflict: (running.get_peers(self.get_node()).iter())
-                        .any(|neighbor| !self.agent.list_manifest_conflicts(neighbor.node).is_empty()),
-                    may_be_stray: self.fleet.stored.is_none()
-                        && self.agent.find_certified_version() != Some(running.get_manifest().version),
-                };
+                let stored = self.fleet.stored.as_ref().map(|stored| &stored.mesh);
+                let check = SubmissionCheck::new(&self.agent, self.get_now(), &signed, stored, options);
                 self.fleet.start_write(
                     &self.agent,
                     self.get_now(),

@@ -42,6 +42,7 @@ pub use self::client_commands::ValueRecovery;
 pub use self::device_directory::{
     DeviceDirectory, DeviceIdentity, FileError, generate_secret, read_operator_key, write_operator_key,
 };
+pub use self::fleet::check_submission;
 pub use self::health::describe_problem;
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
 pub use self::problems::STALE_PERIOD_COUNT;

@@ -27,7 +27,7 @@ pub struct Ancestry {
     pub ended_states: BTreeMap<(String, String), StateHistory>,
     /// The keys of recently retired devices, each with the device's name and the last version that lists it.
     pub retired_keys: Vec<(KeyPrefix, String, u32)>,
-    /// The `--set` options of this plan, so that the next one can name those that it reverts.
+    /// The `--set` options of this plan, so that no later one reverts them in silence.
     pub overrides: BTreeMap<String, String>,
 }
 

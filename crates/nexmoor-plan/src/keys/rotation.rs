@@ -1,6 +1,6 @@
 //! Signs the next manifest of a mesh with nothing changed but the operator's keys and the keys that they have issued.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::SigningKey;
@@ -28,6 +28,14 @@ pub struct RunningState {
     pub unavailable: Vec<String>,
     /// The names of the [losses](Loss) since `manifest` that the operator accepts.
     pub accepted_losses: Vec<String>,
+    /// The time of the rotation. The default is this computer's.
+    pub unix_time: Option<Duration>,
+}
+
+impl RunningState {
+    fn get_unix_time(&self) -> Duration {
+        self.unix_time.unwrap_or_else(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
+    }
 }
 
 /// The result of a key rotation.
@@ -72,7 +80,7 @@ pub fn rotate_operator_key(
         ..previous.clone()
     };
     if let Some(Manifest { workflow, .. }) = &running.manifest {
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let unix_time = running.get_unix_time();
         let times = [unix_time, unix_time + DEFAULT_SCHEDULE_DELAY];
         manifest.workflow.policy.take_over_schedule(&workflow.policy, manifest.version, times);
     }
@@ -102,7 +110,7 @@ fn issue_daily_key(
     manifest.workflow.policy.absence_timeout = previous.get_absence_timeout();
     // No device can refuse a new operator key, whatever the manifest omits. As an epoch it stops every earlier log.
     let new_epoch = (manifest.get_generation() > previous.get_generation()).then(|| NewEpoch {
-        unix_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        unix_time: running.get_unix_time(),
         lost: previous
             .lineage
             .lost

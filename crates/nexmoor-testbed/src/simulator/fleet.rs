@@ -6,13 +6,18 @@
 use std::collections::HashMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
+use nexmoor_agent::check_submission;
+use nexmoor_agent::types::ManifestOptions;
 use nexmoor_core::agent::{find_stored_version, should_resume_update};
 use nexmoor_core::crypto::{PublicKey, SigningKey};
 use nexmoor_core::distribution::UpdateError;
-use nexmoor_core::manifest::{MAX_CHUNK_BYTES, ManifestError, SignedManifest};
+use nexmoor_core::manifest::{
+    MAX_CHUNK_BYTES, ManifestError, ManifestHeader, OperatorCertificate, SignedManifest,
+};
 use nexmoor_core::{Mesh, NodeId};
 use nexmoor_plan::{
     Deployment, KeyRole, KeySource, Plan, PlanError, RunningState, build_plan, rotate_daily_key,
+    rotate_operator_key,
 };
 use rand::Rng;
 
@@ -60,7 +65,7 @@ impl Fleet {
     }
 }
 
-/// Every plan so far, ascending by version.
+/// Every plan so far, in the order of planning. Plans from copies of the plan directory can share a version.
 pub(super) struct Fleets(RwLock<Vec<Arc<Fleet>>>);
 
 impl Fleets {
@@ -80,6 +85,16 @@ impl Fleets {
     fn find_version(&self, version: u32) -> Arc<Fleet> {
         let fleet = self.list_fleets().into_iter().find(|fleet| fleet.get_version() == version);
         fleet.expect("only `Simulation::plan_update` and `plan_rotation` sign manifests")
+    }
+
+    fn find_header(&self, header: &ManifestHeader) -> Arc<Fleet> {
+        let fleet =
+            self.list_fleets().into_iter().find(|fleet| fleet.plan.signed_manifest.get_header() == header);
+        fleet.expect("only `Simulation::plan_update` and `plan_rotation` sign manifests")
+    }
+
+    fn get_latest_plan(&self) -> Arc<Plan> {
+        self.list_fleets().pop().expect("`Fleets::new` adds the first plan").plan.clone()
     }
 }
 
@@ -139,7 +154,7 @@ impl Device {
         let Some((agent, now)) = self.get_running_agent() else { return };
         let is_due = agent.is_activation_due(now) && agent.is_quiescent();
         if let Some(manifest) = agent.poll_manifest() {
-            let fleet = self.environment.fleets.find_version(manifest.get_header().version);
+            let fleet = self.environment.fleets.find_header(manifest.get_header());
             if manifest.get_bytes() != fleet.plan.signed_manifest.get_bytes() {
                 self.report_violation("the received manifest differs from the signed one".into());
             }
@@ -174,8 +189,17 @@ impl Simulation {
         deployment: &Deployment,
         replaced: &[String],
     ) -> Result<Arc<Plan>, PlanError> {
-        let fleets = self.environment.fleets.list_fleets();
-        let previous = &fleets[fleets.len() - 1];
+        self.plan_successor(&self.environment.fleets.get_latest_plan(), deployment, replaced)
+    }
+
+    /// As [`Self::plan_update`], in a plan directory that holds `previous`.
+    pub fn plan_successor(
+        &mut self,
+        previous: &Plan,
+        deployment: &Deployment,
+        replaced: &[String],
+    ) -> Result<Arc<Plan>, PlanError> {
+        let previous = &self.environment.fleets.find_header(previous.signed_manifest.get_header());
         let (operator_key, manifest) = (&previous.plan.operator_key, previous.plan.mesh.get_manifest());
         let key_source = KeySource::Previous { operator_key, manifest, replaced };
         let mut deployment = deployment.clone();
@@ -193,18 +217,43 @@ impl Simulation {
     /// Plans the next version as `nexmoor rotate-key daily` does while the `unavailable` devices are down. The new key
     /// follows from the version, so that a seed still decides the whole run.
     pub fn plan_rotation(&mut self, unavailable: &[String]) -> Result<Arc<Plan>, PlanError> {
-        let fleets = self.environment.fleets.list_fleets();
-        let previous = &fleets[fleets.len() - 1];
+        let state = RunningState { unavailable: unavailable.to_vec(), ..RunningState::default() };
+        self.plan_key_rotation(&self.environment.fleets.get_latest_plan(), KeyRole::Daily, state)
+    }
+
+    /// As [`Self::plan_rotation`], for the daily or the operator key, in a plan directory that holds `previous`.
+    pub fn plan_key_rotation(
+        &mut self,
+        previous: &Plan,
+        role: KeyRole,
+        state: RunningState,
+    ) -> Result<Arc<Plan>, PlanError> {
+        let previous = &self.environment.fleets.find_header(previous.signed_manifest.get_header());
         let Plan { mesh, operator_key, device_keys, .. } = &*previous.plan;
         let convert_error = |error: ManifestError| PlanError::new(error.to_string());
-        let state = RunningState { unavailable: unavailable.to_vec(), ..RunningState::default() };
-        let rotation = rotate_daily_key(mesh.get_manifest(), operator_key, true, &state)?;
+        let state = RunningState { unix_time: Some(self.get_unix_time()), ..state };
+        // The operator key of a seeded plan is its recovery key too.
+        let recovery_key = &self.environment.plan.operator_key;
+        let rotation = match role {
+            KeyRole::Daily => rotate_daily_key(mesh.get_manifest(), operator_key, true, &state)?,
+            _ => rotate_operator_key(mesh.get_manifest(), recovery_key, true, &state)?,
+        };
         let mut manifest = rotation.signed_manifest.to_manifest().map_err(convert_error)?;
-        let daily_key =
-            SigningKey::from_bytes(&create_generator(0, "daily key", manifest.version.into()).random());
+        let generate_key = |name, index| SigningKey::from_bytes(&create_generator(0, name, index).random());
+        let (daily_key, mut operator_key) =
+            (generate_key("daily key", manifest.version.into()), operator_key.clone());
         manifest.delegation.daily_key = Some(daily_key.verifying_key().to_bytes());
+        if role != KeyRole::Daily {
+            operator_key = generate_key("operator key", self.environment.fleets.list_fleets().len() as u64);
+            manifest.operator_key = operator_key.verifying_key().to_bytes();
+            manifest.delegation.certificate = Some(OperatorCertificate::sign(
+                recovery_key,
+                manifest.operator_key,
+                manifest.get_generation(),
+            ));
+        }
         let signed_manifest =
-            SignedManifest::sign(&manifest, operator_key, |bytes| bytes.len().min(MAX_CHUNK_BYTES));
+            SignedManifest::sign(&manifest, &operator_key, |bytes| bytes.len().min(MAX_CHUNK_BYTES));
         let mesh = Arc::new(Mesh::new(manifest).map_err(convert_error)?);
         let plan = Plan {
             stages: self
@@ -214,7 +263,7 @@ impl Simulation {
                 .build_stages(&mesh)
                 .map_err(|error| PlanError::new(error.to_string()))?,
             signed_manifest: Arc::new(signed_manifest.map_err(convert_error)?),
-            operator_key: operator_key.clone(),
+            operator_key,
             issued_keys: vec![(KeyRole::Daily, daily_key)],
             device_keys: device_keys.clone(),
             stage_notes: Vec::new(),
@@ -247,7 +296,36 @@ impl Simulation {
 
     /// Hands the manifest with `version` to the agent of `device`. Returns `None` if it is killed or paused.
     pub fn submit_manifest(&mut self, device: NodeId, version: u32) -> Option<Result<(), UpdateError>> {
-        let fleet = self.environment.fleets.find_version(version);
+        self.submit_fleet(device, self.environment.fleets.find_version(version))
+    }
+
+    /// As [`Self::submit_manifest`], after the checks that an agent applies to a client's manifest. An error is its message.
+    pub fn submit_plan(
+        &mut self,
+        device: NodeId,
+        plan: &Plan,
+        options: ManifestOptions,
+    ) -> Option<Result<(), String>> {
+        let Membership { stored, running, .. } = &self.scheduler.get_device(device).membership;
+        let stored = stored.clone().filter(|stored| stored.get_version() > running.get_version());
+        let (manifest, stored) =
+            ((&*plan.signed_manifest, &*plan.mesh), stored.as_ref().map(|fleet| &fleet.plan.mesh));
+        let result =
+            self.update_agent(device, |agent, now| check_submission(agent, now, manifest, stored, options))?;
+        if result.is_err() {
+            return Some(result);
+        }
+        let fleet = self.environment.fleets.find_header(plan.signed_manifest.get_header());
+        Some(self.submit_fleet(device, fleet)?.map_err(|error| error.to_string()))
+    }
+
+    /// Returns the plan that `device` runs, or ran last.
+    pub fn get_running_plan(&self, device: NodeId) -> Arc<Plan> {
+        self.scheduler.get_device(device).membership.running.plan.clone()
+    }
+
+    fn submit_fleet(&mut self, device: NodeId, fleet: Arc<Fleet>) -> Option<Result<(), UpdateError>> {
+        let version = fleet.get_version();
         self.schedule_start(fleet.clone());
         let result = self.scheduler.update_device(device, self.now, |device| device.store_manifest(fleet));
         if self.keeps_values && matches!(result, Some(Ok(()))) {

@@ -132,6 +132,11 @@ async fn a_changed_default_that_a_decided_value_overrides_is_refused() {
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.run_checked(&format!("update-manifest plan {agent_option}"), 1, "cap_m3 would stay 7 instead of 1");
     mesh.run_checked(
+        &format!("rotate-key operator plan {agent_option}"),
+        1,
+        "cap_m3 would stay 7 instead of 1",
+    );
+    mesh.run_checked(
         &format!("set-parameter --default cap_m3 --key plan/daily.key {agent_option}"),
         0,
         "saved",

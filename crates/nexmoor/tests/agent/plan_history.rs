@@ -318,3 +318,20 @@ async fn a_suspended_device_is_renamed_only_with_consent() {
     let _renamed = mesh.install_device("9", "device9");
     run_at_agent(&mesh, &agents[0], "update-manifest plan", 0, "is stored");
 }
+
+#[tokio::test]
+async fn a_plan_that_reverts_a_set_option_of_the_running_one_needs_consent() {
+    let mesh = TestMesh::new(1);
+    mesh.run_checked("plan . --out plan --set max_input_age=5h --set absence_timeout=1h", 0, "Wrote plan");
+    let agents = mesh.install_devices();
+    agents[0].submit_moisture(0.5).await;
+    let workflow = std::fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    std::fs::write(mesh.get_path("workflow.toml"), format!("absence_timeout = \"60m\"\n{workflow}")).unwrap();
+    // This plan never runs, so the next one need not repeat its option.
+    mesh.run_checked("plan . --out plan --set max_input_age=5h --set quorum=0.9", 0, "Wrote plan");
+    mesh.run_checked("plan . --out plan", 0, "the previous plan had --set max_input_age=5h");
+    let command = format!("update-manifest plan --agent {}", agents[0].address);
+    mesh.run_checked(&command, 1, "with --accept-loss max_input_age. If");
+    mesh.run_checked("plan . --out plan --accept-loss max_input_age", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 5).await;
+}

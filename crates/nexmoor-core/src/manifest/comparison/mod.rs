@@ -142,6 +142,22 @@ impl Manifest {
         losses
     }
 
+    /// Lists the `--set` options of `earlier` that this manifest lacks. Only an agent refuses those, since a plan that never
+    /// ran has nothing to revert. A stage continues its state without the `state_version` that has reset it.
+    pub fn list_omitted_overrides(&self, earlier: &Self) -> Vec<Loss> {
+        let overrides = earlier.lineage.ancestry.overrides.iter().filter(|(key, _)| {
+            !self.lineage.ancestry.overrides.contains_key(*key)
+                && !key.ends_with(StageSpec::STATE_VERSION_KEY)
+        });
+        let describe_loss = |(key, value): (&String, &String)| Loss {
+            name: key.clone(),
+            cause: format!(
+                "--set {key}={value} ends, unless you repeat it or put it in [overrides] of workflow.toml"
+            ),
+        };
+        overrides.map(describe_loss).collect()
+    }
+
     /// Refuses the [losses](Self::list_losses) that no plan after `earlier` has accepted.
     pub fn check_losses(&self, earlier: &Self, suspension_items: &[String]) -> Result<(), UnacceptedLosses> {
         self.check_consent(earlier, self.list_losses(earlier, suspension_items))

@@ -48,6 +48,34 @@ impl InputArguments {
         Ok((deployment, derived_file, reader.list_notes()))
     }
 
+    /// Returns the keys of the `--set` options of `running` that these options lack, and that would change nothing, as after
+    /// a move to workflow.toml. An option that the files no longer allow counts too.
+    pub fn list_redundant_overrides(
+        &self,
+        directory: &Path,
+        previous: &Manifest,
+        running: &Manifest,
+    ) -> Vec<String> {
+        let read_settings = |added: Option<(String, String)>| {
+            let (overrides, reader) = (
+                Vec::from_iter(added.into_iter().chain(self.list_overrides())),
+                TableReader::new(self.encoding),
+            );
+            let (deployment, _) =
+                Deployment::read_successor(directory, &overrides, &reader, Some(previous)).ok()?;
+            let radio = deployment.radio_settings.build_planned_radio(Some(previous.radio));
+            Some((deployment.workflow, deployment.layout, radio, deployment.aggregates_signatures))
+        };
+        let mut omitted = running.lineage.ancestry.overrides.clone();
+        omitted.retain(|key, _| self.overrides.iter().all(|(other, _)| other != key));
+        let own_settings = (!omitted.is_empty()).then(|| read_settings(None)).flatten();
+        omitted.retain(|key, value| {
+            read_settings(Some((key.clone(), value.clone())))
+                .is_none_or(|settings| own_settings == Some(settings))
+        });
+        omitted.into_keys().collect()
+    }
+
     /// Reads a scenario, and prints the notes on its files to standard error.
     pub fn read_scenario(&self, directory: &Path) -> Result<Scenario, PlanError> {
         let reader = TableReader::new(self.encoding);

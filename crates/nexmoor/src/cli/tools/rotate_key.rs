@@ -173,6 +173,19 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             let is_declared = (previous.workflow.parameters.iter())
                 .any(|field| field.name == *name && (field.minimum..=field.maximum).contains(value));
             ensure!(is_declared || newer.is_none(), format_removal_error(name, *value));
+            // No agent refuses a new operator key, so this command applies the check `overridden_default`.
+            let find_default = |manifest: &Manifest| {
+                Some(manifest.workflow.parameters.iter().find(|field| field.name == *name)?.default)
+            };
+            let earlier = running.manifest.as_ref().filter(|_| running.is_ancestor).and_then(find_default);
+            if let (Some(earlier), Some(Some(default))) = (earlier, find_default(&previous)) {
+                ensure!(
+                    earlier == Some(default) || *value == default || !is_declared || is_drop_pending,
+                    "the rotation includes version {}, which the mesh has not run, and {name} would stay {value} instead \
+                     of {default}; run `nexmoor set-parameter --default {name}` first, or pass --drop-parameters",
+                    previous.version
+                );
+            }
             match is_declared && !is_drop_pending {
                 true => summary.retained_parameters.push(parameter),
                 false => summary.dropped_parameters.push(parameter),

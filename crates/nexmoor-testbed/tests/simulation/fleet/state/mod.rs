@@ -2,6 +2,7 @@
 
 mod allotments;
 mod aquifer;
+mod operator_histories;
 mod previous_values;
 mod random_faults;
 mod recovery;

@@ -23,7 +23,7 @@ pub(super) struct FleetChanges {
     /// What the plan loses, with the operator's consent.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     accepted_losses: Vec<String>,
-    /// The `--set` options of the previous plan that this one lacks.
+    /// The `--set` options of the previous plan that this one reverts without consent.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     omitted_overrides: Vec<String>,
     /// The schedule that starts in the future.
@@ -49,13 +49,9 @@ impl FleetChanges {
     ) -> Self {
         let losses = current.list_losses(running, &[]).into_iter().map(|loss| loss.name);
         let accepted_losses = BTreeSet::from_iter(losses).into_iter().collect();
-        // A stage continues its state without the `state_version` that has reset it.
-        let omitted_overrides = (running.lineage.ancestry.overrides.iter())
-            .filter(|(key, _)| {
-                !current.lineage.ancestry.overrides.contains_key(*key)
-                    && !key.ends_with(StageSpec::STATE_VERSION_KEY)
-            })
-            .map(|(key, value)| format!("--set {key}={value}"))
+        let omitted = current.check_consent(running, current.list_omitted_overrides(running)).err();
+        let omitted_overrides = (omitted.into_iter().flat_map(|error| error.losses))
+            .map(|loss| format!("--set {}={}", loss.name, running.lineage.ancestry.overrides[&loss.name]))
             .collect();
         let pending =
             current.workflow.policy.segments.last().filter(|segment| segment.start_time > unix_time);
@@ -114,8 +110,9 @@ impl fmt::Display for FleetChanges {
         for option in &self.omitted_overrides {
             writeln!(
                 formatter,
-                "Warning: the previous plan had {option}, and this one takes that setting from the input files. If that is \
-                 unintended, repeat the option, or put it in [overrides] of workflow.toml, and plan again."
+                "Warning: the previous plan had {option}, and this one takes that setting from the input files. A mesh \
+                 that runs the previous plan refuses this one. Repeat the option, put it in [overrides] of workflow.toml, or \
+                 pass its key to --accept-loss, and plan again."
             )?;
         }
         if !self.added_input_fields.is_empty() {

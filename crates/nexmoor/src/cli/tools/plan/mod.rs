@@ -195,6 +195,14 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let running = (output.as_ref().zip(previous).zip(arguments.running_version))
         .map(|((output, (_, previous)), version)| output.read_version(previous, version));
     deployment.running_manifest = running.transpose()?;
+    if let Some((_, previous)) = previous {
+        let running = deployment.running_manifest.as_ref().unwrap_or(previous);
+        deployment.accepted_losses.extend(input.list_redundant_overrides(
+            &input_directory,
+            previous,
+            running,
+        ));
+    }
     deployment.schedule_change = ScheduleChange {
         unix_time: arguments.schedule_delay.map(|delay| unix_time.saturating_add(delay)),
         running_policy: deployment.running_manifest.as_ref().map(|manifest| manifest.workflow.policy.clone()),
