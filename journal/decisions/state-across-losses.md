@@ -18,6 +18,20 @@ A member writes that state as soon as it has it, in a table without entries, so 
 
 What is left: no member of some region has computed the state, and the old log never runs again. The state is then lost, since continuing would omit a known round.
 
+## A round whose allocation some site lacks
+
+A member now also writes the state [without the phases that no state needs](../bugs/state/unfinished_phase_loses_state.md), so it needs only the allocation. The loss remains where a whole region's sites lack even that. Three ways lead there with every disk intact:
+a rotation of the operator key or an epoch that meets an outage, since neither waits for the save, and a corrupt device that sends the unsigned `StateSaved` during one.
+
+| option | result |
+| --- | --- |
+| If no site member holds the next state, continue from the previous one after the confirmation. | [Built](../../experiments/unreleased-round/README.md), and rejected. A site passes on the shares before its write is durable, and before a stage that it must wait for has ended. A valve may thus have opened, and the balance would settle too high in silence. It also does nothing where one region has finished and another has not. |
+| A rotation without lost devices waits for the save, up to a limit. | Not built. The old council would have to go on voting under a stolen key, and a longer outage still loses the state. |
+| Believe `StateSaved` only from two neighbors. | Not built. That flood stalls in a sparse mesh. It needs the signatures of several council members. |
+| Every site member stores the decision and the allocation's result, and the log migration computes the deferred state from the tables. | Not built. It is the fix to try: unlike the whole round, it needs no phase, and would cover a backup too. |
+
+A `Postponement` is not stored, which loses nothing. A restarted device holds its binding rounds and begins a whole activation delay, and the next serial reaches it within that.
+
 ## Which state to trust
 
 Three holders continue it, as three signers certify a table. A mesh of six that loses four has no three, so fewer suffice behind the confirmation, if no state with more holders includes the known rounds.

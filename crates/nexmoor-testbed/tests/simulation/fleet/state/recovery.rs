@@ -363,7 +363,6 @@ fn check_switch_during_partition(forges_save: bool) {
     }
     run.simulation.keep_values(NodeId(0), 2);
     run.run_until(8, 50.0);
-    println!("DBG {:?} {}", run.bound_cycles, count_settled_devices(&run, 2, ALLOCATION));
     assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
 }
 
