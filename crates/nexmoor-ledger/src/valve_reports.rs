@@ -10,7 +10,7 @@ use crate::missing_reports::ReportGap;
 use crate::{Ledger, LedgerError};
 
 /// A device's reports end at most this many cycles before the latest round that it was present in, unless some are overdue.
-const MAX_LAG_CYCLE_COUNT: u64 = 3;
+pub(crate) const MAX_LAG_CYCLE_COUNT: u64 = 3;
 
 /// The end of a stored report.
 struct ReportEnd {

@@ -29,3 +29,9 @@ left 0 of 90 cycles recorded in a saturated mesh with 4 s cycles, so periods bel
 ## Cost
 
 One more request for each region and cycle, with a reply of under 100 bytes, and none where the recorder's own agent is in the only region. A region whose receipts differ costs one for each device. A cycle with a silent region waits over 8 minutes before it is recorded, and is [corrected](region_unbilled.md) if the region returns. Receipts belong to part format 3; cycles of earlier formats keep their rows, so their late rounds still count as released.
+
+## Again, before the devices' statements arrive
+
+Reports have since replaced the receipts, and a device states a missed cycle only after its next binding round. The same script exported 6 s after the late cycle, and got 18 m³ `released` with the exit code 0.
+The ledger knows by `duration_s` that the round outlasted its cycle. So `export` now exits with 3 while such a cycle has released water and under three later rounds. A round with an iteration is exempt, since its allocation may have been on time.
+The test is `an_export_is_incomplete_until_the_devices_have_stated_that_a_late_round_released_nothing`.

@@ -20,6 +20,7 @@ pub use self::links::export_links;
 pub use self::periods::BillingPeriod;
 use self::periods::PeriodExporter;
 use crate::receipts::read_offers;
+use crate::valve_reports::MAX_LAG_CYCLE_COUNT;
 use crate::{
     BilledCycle, CycleRow, DeviceRow, DeviceState, Gap, Ledger, LedgerError, LedgerManifest, MissingReports,
     UnlistedDevice, Volumes, find_allocation_stage, list_cycles_and_gaps,
@@ -83,6 +84,9 @@ pub struct ExportReport {
     pub unconfirmed_cycles: Vec<UnconfirmedCycle>,
     /// The reports that are known to exist, and that the ledger lacks.
     pub missing_reports: MissingReports,
+    /// The recent cycles that count released water although their rounds finished after their ends. The devices' statements of
+    /// what they have missed may be on their way.
+    pub overrun_cycles: Vec<u64>,
     /// The delivered volume before the ledger's first cycle, which an export without a start omits.
     pub earlier_volume: f64,
 }
@@ -115,6 +119,23 @@ fn find_unconfirmed_devices(
         devices: absent.iter().map(|(_, device)| device.device.clone()).collect(),
         is_incomplete: absent.iter().any(|(node, _)| !silent_nodes.contains(node)),
     }))
+}
+
+/// Returns whether the round of `row` finished after its cycle, and too few rounds have followed for every device to have
+/// stated whether it got the allocation in time. An iteration may outlast a cycle whose allocation was on time.
+fn awaits_statements(
+    ledger: &mut Ledger,
+    registry: &Registry,
+    manifest: &LedgerManifest,
+    row: &CycleRow,
+) -> Result<bool, LedgerError> {
+    let (window, period) = manifest.mesh.get_policy().get_cycle_lengths(row.cycle);
+    let query = "cycle > ? ORDER BY cycle LIMIT ?";
+    Ok(row.duration_s > Some(period.saturating_sub(window).as_secs_f64())
+        && (ledger.select_cycles(query, [row.cycle, MAX_LAG_CYCLE_COUNT])?.len() as u64)
+            < MAX_LAG_CYCLE_COUNT
+        && ledger.has_sequence_tables
+        && ledger.start_replay(registry, row.cycle).is_ok_and(|(_, replay)| replay.count_iterations() == 0))
 }
 
 /// Formats `unix_s` as in `2027-01-08T03:40:00Z`.
@@ -217,7 +238,8 @@ pub fn export_csv(
         neighbors.extend(ledger.find_cycle(*start_s)?.into_iter().chain(ledger.find_next_cycle(*start_s)?));
     }
     let mut exporter = create_exporter(ledger, options, rows.iter().chain(&neighbors), output)?;
-    let (mut volumes, mut unconfirmed_cycles) = (Volumes::default(), Vec::new());
+    let (mut volumes, mut unconfirmed_cycles, mut overrun_cycles) =
+        (Volumes::default(), Vec::new(), Vec::new());
     let is_selected = |device: &UnlistedDevice| options.is_selected(&device.device, &device.farm);
     for (start_s, item) in items {
         match item {
@@ -236,6 +258,11 @@ pub fn export_csv(
                 cycle.unlisted_devices.retain(is_selected);
                 cycle.devices.iter().for_each(|device| volumes += device.volumes);
                 cycle.unlisted_devices.iter().for_each(|device| volumes += device.volumes);
+                if cycle.devices.iter().any(|device| device.volumes.released > 0.0)
+                    && awaits_statements(ledger, registry, &manifest, row)?
+                {
+                    overrun_cycles.push(row.cycle);
+                }
                 exporter.add_recorded_cycle(workflow, &cycle)?;
             }
             Item::Unrecorded(cycle) => {
@@ -254,7 +281,7 @@ pub fn export_csv(
             earlier_volume += devices.map(|device| device.volumes.delivered).sum::<f64>();
         }
     }
-    Ok(ExportReport { volumes, gaps, unconfirmed_cycles, missing_reports, earlier_volume })
+    Ok(ExportReport { volumes, gaps, unconfirmed_cycles, missing_reports, overrun_cycles, earlier_volume })
 }
 
 #[cfg(test)]

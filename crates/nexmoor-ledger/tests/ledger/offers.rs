@@ -5,13 +5,15 @@ use std::ops::Range;
 
 use nexmoor_core::manifest::{Link, WeakNodePolicy};
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_ledger::find_allocation_stage;
+use nexmoor_ledger::{Grouping, export_csv, find_allocation_stage};
+use nexmoor_processors::build_registry;
 use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
+use crate::fleet::create_options;
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_options, build_scenario, build_short_scenario};
 
@@ -70,6 +72,28 @@ fn a_round_that_reaches_no_device_within_its_cycle_releases_nothing() {
         assert_eq!(list_released_devices(&file, &simulation, 1), Some(list_offered_devices(&simulation, 1)));
     }
     assert!(late_count > 0);
+}
+
+#[test]
+fn an_export_is_incomplete_until_the_devices_have_stated_that_a_late_round_released_nothing() {
+    let scenario = build_short_scenario(9, 2, 30.0);
+    let offer_s = find_offer_time_s(&scenario, NodeId(0));
+    let export_ledger = |file: &TemporaryLedger| {
+        let options = create_options(Grouping::Cycle, None);
+        export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap()
+    };
+    let record_late_round = |index: u32| {
+        let start_s = offer_s - 0.025 * f64::from(index);
+        let (simulation, file) =
+            record_scenario(&scenario.clone().add_fault(FaultKind::Pause, 0..9, start_s, 30.5), 31.0..34.0);
+        let is_overstated = list_offered_devices(&simulation, 0).is_empty()
+            && list_released_devices(&file, &simulation, 0).is_some_and(|released| !released.is_empty());
+        is_overstated.then_some((simulation, file))
+    };
+    let (mut simulation, file) = (0..24).rev().find_map(record_late_round).unwrap();
+    assert_eq!(export_ledger(&file).overrun_cycles, [simulation.get_first_cycle()]);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 59.0);
+    assert_eq!(export_ledger(&file).overrun_cycles, [0; 0]);
 }
 
 #[test]

@@ -242,7 +242,7 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         }
         return Ok(Outcome::Success);
     }
-    let ExportReport { volumes, gaps, unconfirmed_cycles, missing_reports, earlier_volume } =
+    let ExportReport { volumes, gaps, unconfirmed_cycles, missing_reports, overrun_cycles, earlier_volume } =
         match export_csv(&mut ledger, &context.registry, &options, io::stdout().lock()) {
             // Only an unwrapped I/O error is recognized as a closed pipe.
             Err(LedgerError::System(error)) => return Err(error.into()),
@@ -282,11 +282,18 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
             );
         }
     }
+    for cycle in &overrun_cycles {
+        eprintln!(
+            "the export is incomplete: the round of cycle {cycle} finished after that cycle, and the devices may not have \
+             stated yet whether its water was released; export again after three more cycles"
+        );
+    }
     eprint!("{}", format_missing_reports("export", &missing_reports));
     let Some(first) = unrecorded.first() else {
         return Ok(
             if has_pending_cycles
                 || !missing_reports.is_empty()
+                || !overrun_cycles.is_empty()
                 || unconfirmed_cycles.iter().any(|cycle| cycle.is_incomplete)
             {
                 Outcome::Unmet
