@@ -33,7 +33,7 @@ The running total was a prototype: `experiments/running_total.rs` adds it as an 
 It lost on what it cannot carry. A total in a table lives for the 90 minutes of its round, so a longer stop of the recorder lumps the water, and so does each cycle in which a device is absent. Outage water, open claims and missed cycles would have needed the signed reports beside it.
 Batches carry all of those, and are off the round's path.
 
-Two further designs were not built. An aggregate of the devices' own BLS signatures needs no trust in a site, but `verify` would compute 4,000 pairings for each cycle. One signature in an hour over a hash chain leaves that hour unverified.
+The site's certificate has since been replaced by [the devices' own signatures](batch-signatures.md). At the time, two further designs were not built. An aggregate of the devices' own BLS signatures needs no trust in a site, but `verify` would compute 4,000 pairings for each cycle. One signature in an hour over a hash chain leaves that hour unverified.
 
 ## Choices within the design
 

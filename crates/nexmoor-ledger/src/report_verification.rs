@@ -1,7 +1,11 @@
 //! Checks each stored delivery report against its signatures, and every column that follows from it.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::thread;
+
 use nexmoor_core::crypto::decode_value;
-use nexmoor_core::delivery::SignedReport;
+use nexmoor_core::delivery::{ReportId, SignedReport};
 use rusqlite::OptionalExtension;
 use rusqlite::types::Value;
 
@@ -11,14 +15,23 @@ use crate::verification::{check_ancestry, compare_value};
 use crate::{Ledger, LedgerError, LedgerManifest, Verification};
 
 /// The reports that are read at a time, so that a recorder can write in between.
-const PAGE_LENGTH: usize = 1024;
+const PAGE_LENGTH: usize = 4096;
 
-/// Returns the verified form of the row with `content`, whose column `manifest` is `manifest_key`.
-fn verify_signatures(
+/// A signed report with the manifests of its signers and of its schedule.
+type UnverifiedReport = ([Arc<LedgerManifest>; 2], SignedReport);
+/// The reports with valid signatures, by their column `manifest` and their id.
+type VerifiedReports = HashMap<(u64, ReportId), VerifiedReport>;
+
+fn build_signature_error() -> LedgerError {
+    LedgerError::Invalid("no device of its manifest has signed it".into())
+}
+
+/// Returns the signed form of the row with `content`, whose column `manifest` is `manifest_key`.
+fn read_signed_report(
     ledger: &mut Ledger,
     trusted: &LedgerManifest,
     (manifest_key, content): (u64, &[u8]),
-) -> Result<VerifiedReport, LedgerError> {
+) -> Result<UnverifiedReport, LedgerError> {
     let (schedule_key, signed) = match ReportRow::decode(content) {
         Some(row) if ledger.has_sequence_tables => {
             let query = "SELECT schedule, content FROM delivery_signatures WHERE id = ?";
@@ -37,18 +50,54 @@ fn verify_signatures(
         check_ancestry(&manifest, trusted).map(|()| manifest)
     };
     let manifests = [read_manifest(manifest_key)?, read_manifest(schedule_key)?];
-    signed
-        .and_then(|signed| VerifiedReport::new(manifests.each_ref(), &signed))
-        .ok_or_else(|| LedgerError::Invalid("no device of its manifest has signed it".into()))
+    Ok((manifests, signed.ok_or_else(build_signature_error)?))
 }
 
-/// Returns the numbers of the report's rows in `delivery_ranges` and in `delivery_sequences`, if it is valid. `latest` is the
-/// signed report of the previous row with its column `manifest`, which the rows of a batch share.
+/// Verifies the signatures of the rows with `numbers` on all cores, since a batch takes a pairing for each row. It omits the
+/// rows of `format1` and the faulty ones.
+fn verify_signatures(
+    ledger: &mut Ledger,
+    trusted: &LedgerManifest,
+    numbers: &[i64],
+) -> Result<VerifiedReports, LedgerError> {
+    let (query, mut unverified) =
+        ("SELECT manifest, content FROM delivery_reports WHERE number = ?", HashMap::new());
+    for number in numbers {
+        let row = ledger
+            .connection
+            .prepare_cached(query)?
+            .query_row([number], |row| <(u64, Vec<u8>)>::try_from(row));
+        if let Ok((manifest_key, content)) = row
+            && let Some(ReportRow { id, .. }) = ReportRow::decode(&content)
+        {
+            unverified
+                .entry((manifest_key, id))
+                .or_insert_with(|| read_signed_report(ledger, trusted, (manifest_key, &content)).ok());
+        }
+    }
+    let unverified = Vec::from_iter(unverified.into_iter().filter_map(|(key, report)| Some((key, report?))));
+    let chunk_length =
+        unverified.len().div_ceil(thread::available_parallelism().map_or(1, usize::from)).max(1);
+    let verify_chunk = |chunk: &[(_, UnverifiedReport)]| {
+        Vec::from_iter(chunk.iter().filter_map(|(key, (manifests, signed))| {
+            Some((*key, VerifiedReport::new(manifests.each_ref(), signed)?))
+        }))
+    };
+    Ok(thread::scope(|scope| {
+        let threads = Vec::from_iter(
+            unverified.chunks(chunk_length).map(|chunk| scope.spawn(move || verify_chunk(chunk))),
+        );
+        threads.into_iter().flat_map(|thread| thread.join().unwrap_or_default()).collect()
+    }))
+}
+
+/// Returns the numbers of the report's rows in `delivery_ranges` and in `delivery_sequences`, if it is valid. It verifies the
+/// signatures unless the report is in `verified`.
 fn verify_report(
     ledger: &mut Ledger,
     trusted: &LedgerManifest,
     number: i64,
-    latest: &mut Option<(u64, VerifiedReport)>,
+    verified: &VerifiedReports,
 ) -> Result<[usize; 2], LedgerError> {
     let query = format!("SELECT {} FROM delivery_reports WHERE number = ?", REPORT_COLUMNS.join(", "));
     let (values, manifest_key, content) =
@@ -58,12 +107,14 @@ fn verify_report(
             Ok((values?, row.get::<_, u64>("manifest")?, row.get::<_, Vec<u8>>("content")?))
         })?;
     let row = ReportRow::decode(&content);
-    let is_shared = |(key, signed): &(u64, VerifiedReport)| {
-        *key == manifest_key && row.as_ref().is_some_and(|row| row.id == signed.get_id())
-    };
-    let (_, report) = match latest.take().filter(is_shared) {
-        Some(shared) => latest.insert(shared),
-        None => latest.insert((manifest_key, verify_signatures(ledger, trusted, (manifest_key, &content))?)),
+    let own;
+    let report = match row.as_ref().and_then(|row| verified.get(&(manifest_key, row.id))) {
+        Some(shared) => shared,
+        None => {
+            let (manifests, signed) = read_signed_report(ledger, trusted, (manifest_key, &content))?;
+            own = VerifiedReport::new(manifests.each_ref(), &signed).ok_or_else(build_signature_error)?;
+            &own
+        }
     };
     let index = row.as_ref().map_or(0, |row| row.index);
     let (_, signed) =
@@ -97,16 +148,17 @@ pub(crate) fn verify_reports(
     if !ledger.has_report_tables {
         return Ok(());
     }
-    let (last_number, mut first_number, mut row_counts, mut latest) =
-        (ledger.find_last_report_number()?, Some(i64::MIN), [0; 2], None);
+    let (last_number, mut first_number, mut row_counts) =
+        (ledger.find_last_report_number()?, Some(i64::MIN), [0; 2]);
     while let Some(first) = first_number {
         let query =
             "SELECT number FROM delivery_reports WHERE number BETWEEN ? AND ? ORDER BY number LIMIT ?";
         let numbers: Vec<i64> =
             ledger.query_rows(query, (first, last_number, PAGE_LENGTH), |row| row.get(0))?;
         first_number = numbers.last().and_then(|number| number.checked_add(1));
+        let verified = verify_signatures(ledger, trusted, &numbers)?;
         for number in numbers {
-            match verify_report(ledger, trusted, number, &mut latest) {
+            match verify_report(ledger, trusted, number, &verified) {
                 Ok(counts) => {
                     row_counts = [0, 1].map(|index| row_counts[index] + counts[index]);
                     verification.valid_report_count += 1;

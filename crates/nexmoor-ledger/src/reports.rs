@@ -117,10 +117,6 @@ impl VerifiedReport {
         Some(Self { manifest, schedule, signed: signed.clone(), id: signed.get_id(), reports })
     }
 
-    pub fn get_id(&self) -> ReportId {
-        self.id
-    }
-
     /// Returns the values of [`REPORT_COLUMNS`] for the report with `index`. `manifest_key` is the column `version` of
     /// its manifest.
     pub fn list_values(&self, index: usize, manifest_key: u64) -> [Value; 8] {
