@@ -1,7 +1,5 @@
 # Declared MAC retries that do not take place
 
-The detector that this entry describes is deleted, and the problem is open.
-
 ## Problem
 
 The default profile `wisun` declares MAC retries. Links then acknowledge late and repeat slowly, since the MAC is expected to repair each loss.
@@ -13,9 +11,9 @@ On a lossy network that retries nothing, every loss costs such a long timeout. W
 | --- | --- |
 | Make a profile without retries the default. | Not built. A Wi-SUN mesh that keeps the default would repeat frames that its MAC still holds. |
 | Only warn in the status. | Not built. The mesh stays slow until somebody plans it again. |
-| Each device detects it, and runs its links as without retries. | Built and removed. |
+| Each device detects it, and runs its links as without retries. | Built, removed, and [built again](#the-second-detector). |
 
-## The detector
+## The first detector
 
 A MAC that retries delays many frames for each one that it loses. So a device counted the acknowledgments that reported a loss, and subtracted two for each round trip above 1.25 times the planned one.
 From three unexplained losses on, the retries counted as missing.
@@ -31,4 +29,17 @@ On a simulated `hopping` radio without retries it hardly ever fired, since conte
 | late from 4 times | 67 s | changed, so devices concluded wrongly |
 | always run as without retries | 57 s | |
 
-So the switch is worth having, but delays do not tell when. A further attempt needs other evidence, such as the MAC's own counters.
+So the switch is worth having, but on a colliding medium delays do not tell when.
+
+## The second detector
+
+A model tester then timed 1,097 recoveries of real agents. Of the 121 that took over 30 s, 43 had this cause (K93), all behind a relay that loses frames and has no collisions. That is the case in which the first detector had worked.
+
+Three things made such a link slow. Each loss cost a lazy acknowledgment and the allowance for the retries. A third of the frames timed out, which counts as an overload, so the mesh behaved as if congested. And a peer was stalled after two lost probes.
+
+`link/mac_retries.rs` differs from the first detector in what counts against the retries: only an acknowledgment that reports a loss **and is itself punctual**. A MAC that retries loses frames in a jam, and a jam delays the acknowledgment.
+Punctual is measured from the shortest of the last 15 round trips, since a jam also raises their median. Every late acknowledgment counts for the retries, so a wrong verdict ends as soon as frames queue in the MAC.
+
+Only the sender's rules follow the verdict. The acknowledgment delays, which both ends must agree on, and the airtime budget keep to the declared radio.
+
+**Still open.** The protocol's timeouts (`timing.rs`) keep the declared radio's length. A colliding medium without the declared retries is not detected, as before.

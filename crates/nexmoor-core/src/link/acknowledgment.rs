@@ -26,7 +26,7 @@ const PIGGYBACK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Returns for how long further frames may join a train that starts with a frame of `ack_delay`, if it starts one.
 fn find_train_time(ack_delay: AckDelay, pacer: &Pacer) -> Option<Duration> {
-    (ack_delay == AckDelay::Extended && pacer.get_mac_retry_count() > 0)
+    (ack_delay == AckDelay::Extended && pacer.has_trains())
         .then(|| pacer.compute_ack_delay(ack_delay) * TRAIN_DELAY_COUNT)
 }
 
@@ -92,10 +92,11 @@ impl AckSchedule {
     }
 
     /// Records that the result of `build_ack` was sent. It is repeated if that costs fewer bytes than the
-    /// retransmissions that its loss is expected to cause.
+    /// retransmissions that its loss is expected to cause. A MAC that retries loses it only in a jam, which a repetition prolongs.
     pub fn record_ack(&mut self, loss: f32, pacer: &Pacer) {
         let ack_bytes = pacer.count_radio_bytes(ACK_FRAME_BYTES);
-        self.is_repeat_due = loss * self.unreported_bytes as f32 > ack_bytes as f32;
+        self.is_repeat_due =
+            pacer.get_mac_retry_count() == 0 && loss * self.unreported_bytes as f32 > ack_bytes as f32;
         if self.deadline.take().is_some() {
             self.first_numbers.rotate_right(1);
             self.first_numbers[0] = None;
@@ -179,7 +180,7 @@ impl SentLog {
     }
 
     /// Updates the estimates from the first acknowledgment of frame `largest`. `arrival` is the time at which
-    /// the acknowledgment's frame arrived, and `airtime` is that frame's airtime.
+    /// the acknowledgment's frame arrived, and `airtime` is that frame's airtime. Returns the round trip.
     pub fn measure_round_trip(
         &self,
         largest: u64,
@@ -188,16 +189,14 @@ impl SentLog {
         airtime: Duration,
         estimator: &mut Estimator,
         pacer: &mut Pacer,
-    ) {
-        if let Ok(index) = self.frames.binary_search_by_key(&largest, |frame| frame.number) {
-            let frame = &self.frames[index];
-            let sample = (arrival - frame.departure).saturating_sub(hold_time + airtime);
-            pacer.contention.record_round_trip(arrival, sample, estimator.get_round_trip_time());
-            estimator.record_round_trip(arrival, sample);
-            estimator.record_ack_latency(
-                hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime,
-            );
-        }
+    ) -> Option<Duration> {
+        let frame = &self.frames[self.frames.binary_search_by_key(&largest, |frame| frame.number).ok()?];
+        let sample = (arrival - frame.departure).saturating_sub(hold_time + airtime);
+        pacer.contention.record_round_trip(arrival, sample, estimator.get_round_trip_time());
+        estimator.record_round_trip(arrival, sample);
+        estimator
+            .record_ack_latency(hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime);
+        Some(sample)
     }
 
     /// Releases the acknowledged fragments. Returns whether `largest` is new, which proves two-way contact. If

@@ -80,6 +80,12 @@ impl Estimator {
         *samples.select_nth_unstable((RECENT_SAMPLE_COUNT - 1) / 2).1
     }
 
+    /// Returns the longest round trip that the link's own jitter explains, even while most frames are delayed.
+    pub fn compute_punctual_limit(&self) -> Duration {
+        let shortest = self.samples[..self.sample_count.min(SAMPLE_COUNT)].iter().copied().min();
+        self.round_trip_time.min(shortest.unwrap_or_default() * 5 / 4)
+    }
+
     pub fn get_loss(&self) -> f32 {
         self.loss
     }

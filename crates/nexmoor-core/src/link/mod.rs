@@ -17,6 +17,7 @@ mod frame_size;
 mod handshake;
 mod inbox;
 mod liveness;
+mod mac_retries;
 mod outbox;
 mod pacer;
 mod peer;
@@ -98,7 +99,7 @@ pub type SlotKey = u64;
 pub enum LinkEvent {
     /// A new session. The peer is responsive and may have restarted, so the caller resends its state.
     Connected(usize),
-    /// The peer has sent no frame during two probes, which MAC retries make rare. [`Links::is_stalled`] holds until its next frame.
+    /// The peer has sent no frame during two probes, or four under congestion, which MAC retries make rare. [`Links::is_stalled`] holds until its next frame.
     Stalled(usize),
     /// Pending data or the handshake is unacknowledged for longer than stalls and loss explain.
     Unresponsive(usize),

@@ -3,7 +3,7 @@
 use std::vec::Vec;
 
 use super::network::{HEADLINE_RADIO, Network};
-use crate::link::Priority;
+use crate::link::{LinkEvent, Priority};
 use crate::manifest::{Medium, Radio};
 use crate::time::Duration;
 
@@ -30,6 +30,8 @@ fn frequent_timeouts_are_an_overload_only_under_mac_retries_and_only_while_they_
         let mut network = Network::connect_nodes(radio, 1, &[(0, 1, 0.0)]);
         let verdicts = [0.35, 0.0].map(|loss| {
             set_loss(&mut network, loss);
+            // A MAC that loses frames in spite of its retries delays the others.
+            network.mean_stall_interval = (loss > 0.0).then_some(Duration::from_millis(600));
             for _ in 0..30 {
                 network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
                 network.run_until_idle();
@@ -52,4 +54,42 @@ fn an_outage_is_neither_an_overload_nor_loss() {
     network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
     let links = &network.nodes[0].links;
     assert_eq!((links.is_overloaded(), links.get_link_statistics(0).loss), (false, 0.0));
+}
+
+#[test]
+fn congestion_only_postpones_the_stall_of_a_dead_link() {
+    let mut network = Network::connect_nodes(WISUN, 1, &[(0, 1, 0.0)]);
+    network.nodes[0].links.set_congested(true);
+    set_loss(&mut network, 1.0);
+    network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
+    let has_event = |event| move |network: &Network| network.count_events(0, &event) > 0;
+    let stall_time = network.run_until(has_event(LinkEvent::Stalled(0)));
+    assert!((3..6).contains(&stall_time.as_secs()), "{stall_time:?}");
+    assert!(network.nodes[0].links.is_responsive(0));
+    network.run_until(has_event(LinkEvent::Unresponsive(0)));
+}
+
+/// Returns the mean time that a critical message takes at a loss of 20%, after the first 60.
+fn measure_lossy_latency(network: &mut Network) -> Duration {
+    set_loss(network, 0.2);
+    let measure_latency = |_| {
+        network.nodes[1].events.clear();
+        network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
+        let latency = network.run_until(|network| network.get_messages(1).count() > 0);
+        network.run_until_idle();
+        latency
+    };
+    Vec::from_iter((0..360).map(measure_latency))[60..].iter().sum::<Duration>() / 300
+}
+
+#[test]
+fn declared_retries_that_do_not_take_place_cost_no_time() {
+    for seed in 1..=4 {
+        let [declared, truthful] = [WISUN, Radio { mac_retry_count: 0, ..WISUN }].map(|radio| {
+            let mut network = Network::connect_nodes(radio, seed, &[(0, 1, 0.2)]);
+            network.max_scheduling_delay = Some(Duration::from_millis(30));
+            measure_lossy_latency(&mut network)
+        });
+        assert!(declared < truthful * 3 / 2, "seed {seed}: {declared:?} against {truthful:?}");
+    }
 }
