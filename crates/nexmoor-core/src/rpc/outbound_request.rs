@@ -27,6 +27,8 @@ pub(crate) enum ProbeTarget {
     Suspects(NodeId),
     /// The council, while too few of its members are reachable.
     Council,
+    /// A random sample of the present devices, before a round without a full poll.
+    Sample,
 }
 
 /// The key of one of this device's publications. A newer value replaces the older one.

@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 
 use super::gathering::{Action, Context, Gathering, RegionStatus};
 use super::notices::{HeldNotice, RESTART_SPREAD};
+use super::presence::PresenceCheck;
 use super::proposal::build_proposal;
 use super::regions::{describe_region, find_passed_proposer, request_full_poll, request_summary};
 use super::scheduler::Plan;
@@ -57,6 +58,7 @@ pub(super) struct DraftContext<'a> {
 #[derive(Default)]
 pub(super) struct Drafter {
     pub gathering: Gathering,
+    pub presence: PresenceCheck,
     /// The prefixes of the summaries that the other signers have been sent.
     forwarded: Vec<[u8; 4]>,
     /// The arrival of the latest notice whose batch has been requested, under the notice's own key. One device may lead
@@ -75,7 +77,15 @@ pub(super) struct Drafter {
 impl Drafter {
     /// Stops the work, since another proposer leads.
     pub fn abandon_draft(&mut self) {
-        *self = Self { cycle: self.cycle, suspension_time: self.suspension_time, ..Self::default() };
+        let presence = core::mem::take(&mut self.presence);
+        *self =
+            Self { cycle: self.cycle, suspension_time: self.suspension_time, presence, ..Self::default() };
+    }
+
+    /// Starts on the round after `decided`.
+    pub fn handle_decision(&mut self, decided: &Proposal) {
+        *self = Self { presence: core::mem::take(&mut self.presence), ..Self::default() };
+        self.presence.handle_decision(decided);
     }
 
     /// Returns the summary of each region, or `None` for an unreadable one, once the round should be proposed.
@@ -282,8 +292,9 @@ impl Drafter {
         }
         (!binds_wrong_cycle(runtime, &proposal)
             && self.poll_late_devices(runtime, &proposal, context.ranked_since)
-            && (!context.must_keep_snapshot || proposal.snapshot == runtime.get_latest_proposal().snapshot))
-            .then_some(())?;
+            && (!context.must_keep_snapshot || proposal.snapshot == runtime.get_latest_proposal().snapshot)
+            && self.presence.poll_quorum(runtime, &proposal, &contents))
+        .then_some(())?;
         for held in selected.iter().flatten() {
             let leaders = site_leaders.entry(held.summary.region).or_default();
             let collector =

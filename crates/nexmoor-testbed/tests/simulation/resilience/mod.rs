@@ -22,6 +22,7 @@ mod metastability;
 mod missing_devices;
 mod outcomes;
 mod overload;
+mod presence;
 mod previews;
 mod recovery;
 mod relocation;

@@ -1,0 +1,71 @@
+//! Rounds between two full polls, after devices have failed on links that carry no traffic.
+
+use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::{NodeId, Reason};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{MEAN, assert_total, create_scenario, get_answer, list_ring_links, start_settled_mesh};
+use crate::schedules::{SETTLE_S, acknowledge_input, drop_items_if_sent, isolate_nodes};
+
+const RING_SIZE: u32 = 20;
+
+/// Returns a ring with leaves, and the leaves that are in no committee.
+fn start_mesh(node_count: u32) -> (Simulation, Vec<NodeId>) {
+    let links =
+        list_ring_links(RING_SIZE).chain((RING_SIZE..node_count).map(|leaf| (leaf % RING_SIZE, leaf)));
+    let simulation = start_settled_mesh(&create_scenario(node_count, links));
+    let configuration = simulation.get_mesh().get_first_configuration();
+    let is_member =
+        |node: &NodeId| configuration.list_committees().any(|committee| committee.contains(*node));
+    let leaves = (RING_SIZE..node_count).map(NodeId).filter(|node| !is_member(node)).collect();
+    (simulation, leaves)
+}
+
+#[test]
+fn an_extra_round_does_not_settle_on_a_side_that_lacks_one_device_of_the_quorum() {
+    // The sample has all of 40 devices, and half of 80.
+    for node_count in [40, 80] {
+        let (mut simulation, leaves) = start_mesh(node_count);
+        let isolated = &leaves[..node_count as usize / 3 + 1];
+        isolate_nodes(&mut simulation, isolated, 120.0);
+        simulation.run_for(SETTLE_S);
+        simulation.submit_input(NodeId(0), &[2.0]).unwrap();
+        simulation.update_agent(NodeId(0), |agent, now| agent.request_round(now));
+        simulation.run_for(0.1);
+        assert!(!simulation.wait_until(85.0, |mesh| mesh.is_settled(NodeId(0))), "node_count: {node_count}");
+        let answer = get_answer(&simulation, 0, MEAN);
+        assert_eq!((answer.reason, &answer.missing[..]), (Some(Reason::MissingDevices), isolated));
+        simulation.run_until(150.0);
+        assert_total(&mut simulation, 0..node_count, f64::from(node_count + 1));
+    }
+}
+
+#[test]
+fn an_extra_round_needs_no_full_poll_while_the_quorum_is_connected() {
+    for (node_count, isolated_count) in [(40, 13), (80, 2)] {
+        let (mut simulation, leaves) = start_mesh(node_count);
+        isolate_nodes(&mut simulation, &leaves[..isolated_count], 1000.0);
+        simulation.run_for(SETTLE_S);
+        drop_items_if_sent(&mut simulation, |item| {
+            let is_poll = matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::Collect { .. } | RequestBody::Poll { .. }));
+            assert!(!is_poll, "the round is a full poll");
+            false
+        });
+        acknowledge_input(&mut simulation, NodeId(0), 2.0);
+        assert_total(&mut simulation, 0..RING_SIZE, f64::from(node_count + 1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "absent is that of the latest full poll")]
+fn known_issue_an_extra_round_lists_a_device_that_has_failed_since_the_full_poll_as_absent() {
+    let (mut simulation, leaves) = start_mesh(40);
+    isolate_nodes(&mut simulation, &leaves[..1], 1000.0);
+    simulation.run_for(SETTLE_S);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    assert_eq!(
+        get_answer(&simulation, 0, MEAN).absent,
+        leaves[..1],
+        "absent is that of the latest full poll"
+    );
+}
