@@ -23,6 +23,12 @@ In the sharded simulation, 16 devices were `absent` in place of 10, since an old
 
 **Wrong guess.** We expected the margin after the window's end to be too short for a further reading. With three submissions a second on 24 devices and `ideal`, no reading missed it: the root also waits for the announced batch of a late reading.
 
+**A fourth cause** showed in a trace of busy sensors at 1,000 devices. A collecting leader with two unconfirmed batches closed no third, while the storing leader postponed its confirmations. A record from 3.1 s after the window then left at 10.2 s.
+That limit no longer applies until the poll's deadline (`a_further_reading_of_the_window_waits_for_no_confirmation`).
+
+**Checks of the first three fixes.** In 24 simulated cycles of 250 devices, on `ideal` and Wi-SUN, none of 96 second readings from the window's last half second was missed.
+The tester's load without faults, on 30 real agents in three shards with a period of 20 s, had three misses in 5 minutes before, and one after. That reading was stored 30 ms before the window's end, and was not traced.
+
 ## Still open
 
 In the remaining misses that we traced, the load had congested the radio, and the record spent 7 to 13 s in queues. The leader stops waiting before that, so that the other devices meet the deadline, and lists the device as present on its earlier reading of the window.

@@ -42,6 +42,8 @@ pub(crate) enum Event<S, D> {
     Cancelled,
     /// A source has answered the gather.
     Heard(S),
+    /// The source owes a further answer.
+    Awaited(S),
     /// The level has built the draft that [`Action::Close`] has asked for.
     Closed { draft: D, ends_gather: bool },
     /// The committee has signed the draft.
@@ -132,6 +134,10 @@ impl<S: Ord, D> Aggregator<S, D> {
             }
             (state, Event::Heard(source)) => {
                 self.gather.iter_mut().for_each(|gather| _ = gather.awaited.remove(&source));
+                state
+            }
+            (state, Event::Awaited(source)) => {
+                self.gather.as_mut().map(|gather| gather.awaited.insert(source));
                 state
             }
             (_, Event::Closed { draft, ends_gather }) => {

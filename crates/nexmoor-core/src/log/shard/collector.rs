@@ -26,7 +26,7 @@ use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 const MAX_HELD_COUNT: usize = 2 * CHUNK_SIZE;
 /// For each this many receipts in a reply, the next one waits a further interval.
 const RECEIPT_BURST_COUNT: usize = 6;
-/// Only the end of a poll closes a batch while this many wait for their confirmation.
+/// While this many batches wait for their confirmation, another closes only for the last records of a poll.
 const MAX_UNCONFIRMED_COUNT: usize = 2;
 /// The batches that follow a poll without a pause. Further ones are half a [`Context::redelivery_interval`] apart.
 const BATCH_BURST_COUNT: u32 = 4;
@@ -251,6 +251,18 @@ impl ShardCollector {
         let is_awaited =
             is_new_reading || (!record.is_provisional && held.is_some_and(|held| held.is_provisional));
         let is_further = is_new_reading && held.is_some_and(context.is_window_reading);
+        // A burst of readings may follow a device's answer. The batch waits for the record that ends it, as the storing site does.
+        let starts_burst = record.is_provisional
+            && context.polls_provisional
+            && held.is_none_or(|held| {
+                held.record_version.boot != version.boot || held.record_version.sequence < version.sequence
+            });
+        if let Some(poll) = self.poll.as_mut().filter(|poll| starts_burst && poll.times.has_window())
+            && self.aggregator.get_gather().is_some()
+            && poll.unheard.insert(record.node)
+        {
+            self.aggregator.handle_event(Event::Awaited(record.node));
+        }
         if let Some(poll) = self.poll.as_mut().filter(|poll| answers_poll(context, record, poll.round)) {
             // While records arrive, the others may be in a queue.
             let grace = poll.times.deadline - poll.times.earliest_end;
@@ -521,8 +533,12 @@ impl ShardCollector {
     /// end of the poll, unless that end is overdue.
     fn find_trigger_time(&self, context: &Context<'_>) -> Option<Instant> {
         let repeated_count = self.unconfirmed.iter().filter(|held| held.polled_round.is_none()).count();
-        let first =
-            self.pending.find_first_arrival(None).filter(|_| repeated_count < MAX_UNCONFIRMED_COUNT)?;
+        // The storing leader postpones its confirmations while it waits for the window's last records.
+        let is_awaited = self.poll.as_ref().is_some_and(|poll| {
+            poll.times.has_window() && (poll.times.earliest_end..poll.times.deadline).contains(&context.now)
+        });
+        let first = (self.pending.find_first_arrival(None))
+            .filter(|_| is_awaited || repeated_count < MAX_UNCONFIRMED_COUNT)?;
         if let Some(Poll { times, repetition_time, .. }) = self.get_open_poll() {
             let scheduled = [times.early_time, *repetition_time, times.get_halfway_time()];
             let scheduled = scheduled.into_iter().filter(|time| first < *time && *time != Instant::NEVER);

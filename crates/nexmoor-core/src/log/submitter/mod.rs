@@ -166,8 +166,14 @@ pub(crate) enum Event {
     /// A storing member says that the latest round lacks this device.
     Missed,
     /// The outcome of `round` has arrived. It has newly shown a record of this boot if `is_admitted`, and one that this
-    /// boot has not signed if `is_forged`.
-    Outcome { round: Round, is_admitted: bool, has_unshown_record: bool, is_forged: bool },
+    /// boot has not signed if `is_forged`. Unless it `is_conclusive`, a full poll of this cycle is still to come.
+    Outcome {
+        round: Round,
+        is_admitted: bool,
+        has_unshown_record: bool,
+        is_forged: bool,
+        is_conclusive: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -216,6 +222,8 @@ struct LatestRecord {
     input_id: Option<RecordVersion>,
     /// Whether the device [lacked its usual reading](Draft::lacks_reading) when it was signed.
     lacks_reading: bool,
+    /// [`RecordFlags::is_unsolicited`], which `flags` leaves out.
+    is_unsolicited: bool,
     time: Instant,
     cycle: u64,
     /// Whether no full poll is about to collect it.
@@ -317,7 +325,7 @@ impl Submitter {
                     *expiry = (*expiry).min(context.now + context.timeout / 2);
                 }
             }
-            Event::Outcome { round, is_admitted, has_unshown_record, is_forged } => {
+            Event::Outcome { round, is_admitted, has_unshown_record, is_forged, is_conclusive } => {
                 // Each new boot id starts a round, which is in vain while the firmware is faulty.
                 if is_forged {
                     self.budget_end = context.now + context.round_timeout * 2;
@@ -332,8 +340,8 @@ impl Submitter {
                     self.stall.record_admission(context.position.cycle);
                 }
                 match self.latest.as_mut().filter(|_| has_unshown_record) {
-                    // In the window, the full poll is still to come.
-                    Some(latest) => latest.needs_reply |= !context.position.is_in_window,
+                    // An earlier round shows no device's reading, and all of them would repeat theirs during the full poll.
+                    Some(latest) => latest.needs_reply |= !is_in_window && is_conclusive,
                     None => (self.state, self.latest) = (State::Idle, None),
                 }
             }
@@ -458,7 +466,7 @@ impl Submitter {
         self.hold_start.map(|_| time)
     }
 
-    fn sign_record(&mut self, context: &Context<'_>, flags: RecordFlags) {
+    fn sign_record(&mut self, context: &Context<'_>, flags: RecordFlags, is_unsolicited: bool) {
         let Context { now, position, draft, timeout, .. } = *context;
         self.hold_start = None;
         self.is_missed = false;
@@ -471,6 +479,7 @@ impl Submitter {
             flags,
             input_id: draft.input_id,
             lacks_reading: draft.lacks_reading(),
+            is_unsolicited,
             time: now,
             cycle: position.cycle,
             needs_reply: draft.is_history_full
@@ -626,6 +635,17 @@ impl Submitter {
             {
                 self.is_missed
             }
+            // The poll of this window asks for it, unless a reading comes first.
+            Some(latest)
+                if context.is_in_shard()
+                    && context.is_scheduled_round_next
+                    && need == Need::Update
+                    && !context.draft.has_reading
+                    && latest.is_unsolicited
+                    && latest.cycle != context.position.cycle =>
+            {
+                false
+            }
             Some(latest) => context.draft.is_changed || latest.flags != flags || self.is_missed,
             // The record would state the acknowledged input, and its batch could close without the one that is being written.
             None if context.draft.is_writing
@@ -645,8 +665,8 @@ impl Submitter {
         let is_answer = is_answer && !is_repeated;
         let is_new = is_answer || (is_outdated && budget_time <= context.now);
         if is_new {
-            self.sign_record(context, flags);
             let is_unsolicited = !is_answer && context.draft.is_after_window;
+            self.sign_record(context, flags, is_unsolicited);
             actions.push(Action::Sign(RecordFlags { is_unsolicited, ..flags }));
         } else if is_outdated {
             actions.push(Action::Arm(Timer::RecordRateLimit, budget_time));

@@ -108,6 +108,7 @@ impl Device {
             is_admitted,
             has_unshown_record: !is_admitted,
             is_forged: false,
+            is_conclusive: true,
         };
         self.run_pass(time_s, Some(event))
     }
@@ -142,6 +143,38 @@ fn a_record_that_the_round_has_missed_is_repeated_except_while_its_receipt_count
     assert_eq!(device.run_pass(52.0, Some(Event::Receipt)), []);
     assert_eq!(device.run_pass(53.0, Some(Event::Takeover)), []);
     assert_eq!(device.run_pass(53.5, None), [publish_to_all()]);
+}
+
+#[test]
+fn an_outcome_that_precedes_the_full_poll_has_no_record_repeated() {
+    let mut device = Device::new();
+    device.store_input(3.0);
+    let event = Event::Outcome {
+        round: Round(4),
+        is_admitted: false,
+        has_unshown_record: true,
+        is_forged: false,
+        is_conclusive: false,
+    };
+    assert_eq!(device.run_pass(25.0, Some(event)), []);
+    assert_eq!(device.receive_outcome(35.0, 5, false), [publish_to_all()]);
+}
+
+#[test]
+fn an_unsolicited_record_of_the_previous_cycle_is_replaced_only_for_the_poll() {
+    let mut device = Device::new();
+    device.draft.is_after_window = true;
+    device.store_input(290.0);
+    device.run_pass(291.0, Some(Event::Receipt));
+    device.draft = Draft {
+        is_changed: true,
+        is_after_window: false,
+        has_reading: false,
+        follows_windows: false,
+        ..device.draft
+    };
+    assert!(!device.run_pass(311.0, None).contains(&FINAL));
+    assert_eq!(device.receive_poll(312.0, LEADER), [FINAL, send_once(LEADER)]);
 }
 
 #[test]
@@ -271,7 +304,8 @@ fn a_reading_from_after_the_window_waits_for_the_outcome_of_the_scheduled_round(
                 round: Round(5),
                 is_admitted: true,
                 has_unshown_record: false,
-                is_forged: false
+                is_forged: false,
+                is_conclusive: false
             })
         ),
         []

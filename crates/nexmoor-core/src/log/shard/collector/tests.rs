@@ -401,10 +401,32 @@ fn the_successor_of_a_provisional_record_closes_a_batch_at_once_after_the_poll()
     let mut fixture = Fixture::new();
     fixture.send_records(5, 0..3);
     let provisional = Record { is_provisional: true, ..create_record(0, 2) };
-    assert!(fixture.send_record(19, provisional.clone()));
+    assert!(fixture.poll_batch(20).is_some());
+    assert!(fixture.send_record(20, provisional.clone()));
     assert!(fixture.poll_batch(21).is_some());
     fixture.confirm_batches();
     let record_version = create_record(0, 3).record_version;
     assert!(fixture.send_record(21, Record { is_provisional: false, record_version, ..provisional }));
     assert_eq!(fixture.poll_batch(21).map(|(nodes, _)| nodes), Some(Vec::from([0])));
+}
+
+#[test]
+fn a_poll_waits_for_the_end_of_a_burst_that_follows_an_answer() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    fixture.send_record(19, Record { is_provisional: true, ..create_record(1, 2) });
+    assert_eq!(fixture.poll_batch(21), None);
+    fixture.send_record(21, create_record(1, 3));
+    assert_eq!(fixture.poll_batch(21), Some(([0, 1, 2].into(), Some([3].into()))));
+}
+
+#[test]
+fn a_further_reading_of_the_window_waits_for_no_confirmation() {
+    let mut fixture = Fixture::new();
+    fixture.send_records(5, 0..3);
+    assert!(fixture.poll_batch(20).is_some());
+    for node in 0..3 {
+        fixture.send_record(21, create_record(node, 2));
+        assert_eq!(fixture.poll_batch(21), Some(([node].into(), None)));
+    }
 }
