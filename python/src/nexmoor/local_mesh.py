@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 from collections.abc import Hashable, Iterable
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Self
 
@@ -43,10 +44,11 @@ class LocalMesh:
         self._directory = Path(self._temporary_directory.name)
         self.operator_key_path = self._directory / "plan" / "operator.key"
         try:
-            deployment.write_directory(self._directory / "input", reserve_addresses(deployment.graph))
-            output_option = f"--out={self._directory / 'plan'}"
-            loopback_options = "--set=mac_retry_count=0", "--set=frame_overhead_bytes=24"
-            run_command("plan", self._directory / "input", output_option, *loopback_options)
+            # The loopback settings go into workflow.toml, since an agent refuses a later plan that omits a `--set`.
+            settings = {**deployment.settings, "mac_retry_count": 0, "frame_overhead_bytes": 24}
+            addresses = reserve_addresses(deployment.graph)
+            replace(deployment, settings=settings).write_directory(self._directory / "input", addresses)
+            run_command("plan", self._directory / "input", f"--out={self._directory / 'plan'}")
             key_paths = (self._directory / "plan" / "devices").glob("*/device.key")
             self._device_directories = {
                 json.loads(path.read_bytes())["device_name"]: path.parent for path in key_paths

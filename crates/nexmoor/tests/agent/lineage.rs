@@ -342,7 +342,7 @@ async fn check_reused_version(running_options: &str, backup_options: [&str; 2], 
     DeviceDirectory::new(mesh.get_path("backup")).write_manifest(&running).unwrap();
     agents[1].kill_process();
     agents[1] = mesh.start_device("device1");
-    (0..2).for_each(|_| plan_backup(backup_options[0]));
+    (0..2).for_each(|_| plan_backup(&format!("--accept-loss period {}", backup_options[0])));
     mesh.update_manifest("backup", &agents, 4).await;
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
@@ -438,7 +438,8 @@ async fn a_plan_from_a_backup_with_its_own_change_of_period_binds_no_cycle_twice
     agents[1].kill_process();
     agents[1] = mesh.start_device("device1");
     copy_manifest("plan", "backup");
-    (0..2).for_each(|_| mesh.run_checked("plan . --out backup --set period=2s", 0, "Wrote backup"));
+    let command = "plan . --out backup --set period=2s --accept-loss schedule_offset";
+    (0..2).for_each(|_| mesh.run_checked(command, 0, "Wrote backup"));
     mesh.update_manifest("backup", &agents, 4).await;
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 2);
     assert_eq!(wait_for_binding(&agents[0], 1), binding_round);
@@ -454,7 +455,8 @@ async fn the_former_schedule_ends_the_wait_after_a_late_switch_to_a_longer_perio
     wait_for_binding(&agent, 1);
     run_at_agent(&mesh, &agent, "update-manifest plan --renumber --wait", 0, "runs manifest version 2");
     agent.wait_for_fresh_answer().await;
-    mesh.run_checked("plan . --out plan --set period=1h --running-version 1", 0, "Wrote plan");
+    let command = "plan . --out plan --set period=1h --running-version 1 --accept-loss schedule_offset";
+    mesh.run_checked(command, 0, "Wrote plan");
     run_at_agent(&mesh, &agent, "update-manifest plan --renumber --wait", 0, "runs manifest version 3");
     wait_for_binding(&agent, 2_000_000_000);
 }

@@ -104,7 +104,11 @@ async fn any_plan_from_an_outdated_backup_is_refused_and_the_named_remedy_keeps_
         run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "save `GET /v1/archive/manifest`");
     }
     save_running_manifest(&mesh, &agents[0], "backup").await;
-    mesh.run_checked("plan . --out backup", 0, "state: continues from manifest 1;");
+    mesh.run_checked(
+        "plan . --out backup --set rounds_per_device=3000",
+        0,
+        "state: continues from manifest 1;",
+    );
     assert_balance(&mesh, &agents, "backup", 4, 0.0).await;
 }
 
@@ -322,11 +326,13 @@ async fn a_suspended_device_is_renamed_only_with_consent() {
 #[tokio::test]
 async fn a_plan_that_reverts_a_set_option_of_the_running_one_needs_consent() {
     let mesh = TestMesh::new(1);
-    mesh.run_checked("plan . --out plan --set max_input_age=5h --set absence_timeout=1h", 0, "Wrote plan");
     let agents = mesh.install_devices();
     agents[0].submit_moisture(0.5).await;
+    mesh.run_checked("plan . --out plan --set max_input_age=5h --set region_size=50", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
     let workflow = std::fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
-    std::fs::write(mesh.get_path("workflow.toml"), format!("absence_timeout = \"60m\"\n{workflow}")).unwrap();
+    std::fs::write(mesh.get_path("workflow.toml"), format!("region_size = 50\n{workflow}")).unwrap();
     // This plan never runs, so the next one need not repeat its option.
     mesh.run_checked("plan . --out plan --set max_input_age=5h --set quorum=0.9", 0, "Wrote plan");
     mesh.run_checked("plan . --out plan", 0, "the previous plan had --set max_input_age=5h");
