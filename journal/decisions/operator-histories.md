@@ -19,4 +19,7 @@ Model testers lost allotments and heads by routine operations in unusual orders,
 The first 120 seeds had no wrong settled answer. They found a [corrected clock error that stopped the heads](../bugs/state/correction_after_period_change.md), and one [loss of the state](state-across-losses.md#a-round-whose-allocation-some-site-lacks) by a rotation during an outage, which is open.
 Two further failures were the test's own, which lacked a remedy.
 
+Seed 2004 then stopped the rounds, which is open and untraced. Two plans followed an epoch within 90 s, around a blackout and a partition of four devices. Some devices were left `catching_up`, and others waited for the save of the epoch's log.
+The four probably switched before they had joined that log, and took its quorum with them. No answer was wrong, and the status named no remedy that the test knows.
+
 It does not check previews, and adds and retires no device.
