@@ -46,3 +46,7 @@ In cycle 2, half of the shards had arrived at 2.7 s. The whole mesh then waited 
 1. Most devices wait, so the coordination has to change: fewer serial steps, and no level that waits for a straggler.
 2. The tail of a healthy round is short. Spreading work gains little.
 3. At the few busy relays, the number of frames decides, and not their bytes.
+
+## 4,000 real agents
+
+One machine cannot answer how long a cycle of 4,000 real agents takes: they need 22 GB and about 20,000 threads, and would share a scheduler. The question for eight machines of 4 cores is whether late readings, the inference of contention and the polls of the clocks still cost what they did at f040e541, and what else makes real agents slower than simulated ones.
