@@ -12,7 +12,7 @@ use super::inbox::{Inbox, Received};
 use super::placement::list_site_hosts;
 use crate::crypto::Digest;
 use crate::environment::Environment;
-use crate::manifest::Configuration;
+use crate::manifest::{Configuration, Medium, Radio};
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::Runtime;
 use crate::stage::{
@@ -30,21 +30,23 @@ const ESTIMATE_INTERVAL_HOPS: u32 = 32;
 /// The bytes of an iterate's header, and of the link layer's part of its frame and of that frame's acknowledgment.
 const ITERATE_OVERHEAD_BYTES: usize = 64;
 
-/// Returns the pause after an update of a single device's unit. Every device sends to every neighbor, so a faster pace than
-/// the medium carries only makes frames collide, those of the phases too.
-fn compute_update_interval(
-    environment: &Environment,
+/// Returns the time in which `radio` carries one update of a single device's unit. Every device sends to every neighbor, so
+/// a faster pace only makes frames collide, those of the phases too.
+fn estimate_send_time(
+    mut radio: Radio,
+    has_contention: bool,
     publications: &[Publication],
     peer_count: usize,
 ) -> Duration {
-    let radio = environment.mesh.get_manifest().radio;
+    if !has_contention {
+        radio.medium = Medium::Ideal;
+    }
     let count_bytes = |publication: &Publication| {
         let Payload { reals, bytes } = &publication.value;
         let overhead_bytes = ITERATE_OVERHEAD_BYTES + 2 * usize::from(radio.frame_overhead_bytes);
         (size_of_val(&reals[..]) + bytes.len() + overhead_bytes) * publication.peer.map_or(peer_count, |_| 1)
     };
-    let send_time = radio.estimate_relay_time(publications.iter().map(count_bytes).sum::<usize>() as u32);
-    environment.timing.get_hop_time(1).max(send_time * if environment.is_congested() { 2 } else { 1 })
+    radio.estimate_relay_time(publications.iter().map(count_bytes).sum::<usize>() as u32)
 }
 
 /// What the units of one device share.
@@ -284,8 +286,11 @@ impl Unit {
         (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), inbox.serial);
         self.is_estimate_stale = true;
         if plan.placement.is_per_device() {
-            self.next_update = environment.now
-                + compute_update_interval(environment, &update.publications, self.peers.len());
+            let radio = environment.mesh.get_manifest().radio;
+            let send_time =
+                estimate_send_time(radio, environment.has_contention, &update.publications, self.peers.len());
+            let interval = send_time * if environment.is_congested() { 2 } else { 1 };
+            self.next_update = environment.now + environment.timing.get_hop_time(1).max(interval);
         } else if self.is_update_pending {
             self.next_update = environment.now + environment.timing.get_hop_time(1);
         }
@@ -429,5 +434,19 @@ impl Unit {
         if let Some(commit) = &mut self.commit {
             commit.send_commit(runtime, host, self.key.stage_index, running);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_without_contention_carry_iterates_at_their_bit_rate() {
+        let radio = Radio { medium: Medium::Hopping, ..Radio::new(Some(150_000), 1200) };
+        let publications = [Publication { peer: None, value: Payload::default() }];
+        let [idle_time, contended_time] =
+            [false, true].map(|has_contention| estimate_send_time(radio, has_contention, &publications, 6));
+        assert!(idle_time < radio.get_airtime(1000) && contended_time > 5 * idle_time, "{idle_time:?}");
     }
 }
