@@ -22,4 +22,7 @@ Two further failures were the test's own, which lacked a remedy.
 Seed 2004 then stopped the rounds, which is open and untraced. Two plans followed an epoch within 90 s, around a blackout and a partition of four devices. Some devices were left `catching_up`, and others waited for the save of the epoch's log.
 The four probably switched before they had joined that log, and took its quorum with them. No answer was wrong, and the status named no remedy that the test knows.
 
+Seed 2026 stopped them without any outage, which is open and untraced too. All clocks were 400 days ahead for 160 s, and a plan then set the state. Its log had one round that bound no cycle, and none in the next half hour.
+Both stalls are among the 43 seeds that ran after changes to the round and to the council's time polls, and the 180 earlier seeds had none. The aim of 500 seeds is not met.
+
 It does not check previews, and adds and retires no device.

@@ -31,8 +31,14 @@ const POLL_INTERVAL_S: f64 = 0.5;
 /// The cycles after the last fault within which the remedies must settle every device.
 const MAX_RECOVERY_CYCLE_COUNT: usize = 16;
 /// A refusal names a remedy if it has one of these.
-const REMEDIES: [&str; 5] =
-    ["repeat the change", "repeat the command", "`nexmoor plan`", "rotate again", "--start-epoch"];
+const REMEDIES: [&str; 6] = [
+    "repeat the change",
+    "repeat the command",
+    "`nexmoor plan`",
+    "rotate again",
+    "--start-epoch",
+    "`nexmoor rotate-key",
+];
 
 /// The plan directory and the input files, or a backup of both.
 #[derive(Clone)]
