@@ -25,7 +25,7 @@ pub(crate) use self::batches::Batches;
 pub(crate) use self::client::{Client, EntryView};
 pub(crate) use self::expiry::find_expired_cycle;
 pub(crate) use self::input_timer::{StoredDates, SubmissionTime};
-pub(crate) use self::poll_times::{awaits_late_sources, compute_early_lead, get_grace_limit};
+pub(crate) use self::poll_times::{awaits_late_sources, compute_early_lead, get_grace_limit, is_degraded};
 pub(crate) use self::rank::rank_batch;
 pub(crate) use self::region::RegionLeader;
 pub(crate) use self::requests::RoundRequests;

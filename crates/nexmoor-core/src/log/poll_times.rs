@@ -2,8 +2,11 @@
 
 use crate::environment::Environment;
 use crate::time::Duration;
-use crate::wire::{Proposal, UsedCycles};
+use crate::wire::{Proposal, RoundHeader, UsedCycles};
 use crate::{Instant, Mesh, ZoneId};
+
+/// A mesh or a region with no more absent devices than this is not degraded.
+pub(super) const MIN_DEGRADED_COUNT: usize = 10;
 
 /// Returns the share of the workflow's deadline that a full poll may spend on late records.
 pub(crate) fn get_grace_limit(mesh: &Mesh) -> Duration {
@@ -15,6 +18,11 @@ pub(crate) fn get_grace_limit(mesh: &Mesh) -> Duration {
 /// and closing without it costs a second round.
 pub(crate) fn awaits_late_sources(mesh: &Mesh, latest: &Proposal) -> bool {
     mesh.has_collecting_sites() && latest.used_cycles == UsedCycles::default()
+}
+
+/// Returns whether the round of `header` lacks so many devices that lasting faults probably slow down the next one.
+pub(crate) fn is_degraded(mesh: &Mesh, header: &RoundHeader) -> bool {
+    header.membership.absent.get_count() > MIN_DEGRADED_COUNT.max(mesh.get_node_count() / 100)
 }
 
 /// Returns whether a poll goes on after a provisional record, since the next one may be lost. In a period shorter than the
@@ -69,6 +77,8 @@ pub(crate) struct PollTimes {
     pub start: Instant,
     /// The records that have arrived by then leave in the early batch.
     pub early_time: Instant,
+    /// In a degraded mesh, a further batch closes then. The region may not wait for the last one.
+    pub late_time: Instant,
     /// From then on the leader sends its signers nothing until the batch closes, since it cannot receive while it transmits.
     pub silence_start: Instant,
     pub earliest_end: Instant,
@@ -88,7 +98,15 @@ impl PollTimes {
             // A poll after the window is the only cause of the records, so it gets the time of a repetition.
             let (overdue_time, deadline) = (now + transit_time * 2, now + transit_time * 5);
             let (early_time, silence_start) = (Instant(0), Instant::NEVER);
-            return Self { start: now, early_time, silence_start, earliest_end, overdue_time, deadline };
+            return Self {
+                start: now,
+                early_time,
+                late_time: early_time,
+                silence_start,
+                earliest_end,
+                overdue_time,
+                deadline,
+            };
         }
         let subtract_lead = |lead: Duration| Instant(earliest_end.0.saturating_sub(lead.as_micros() as u64));
         // The early batches of one region close in turn, so that they do not collide on the way.
@@ -98,6 +116,9 @@ impl PollTimes {
         Self {
             start: subtract_lead(compute_lead(environment, transit_time).max(lead * 6 / 5)),
             early_time: subtract_lead(lead - lead * index as u32 / (3 * siblings.len().max(1) as u32)),
+            late_time: subtract_lead(
+                lead * 2 / 5 - lead * index as u32 / (10 * siblings.len().max(1) as u32),
+            ),
             silence_start: subtract_lead(lead / 5),
             earliest_end,
             overdue_time: earliest_end + margin * 2,

@@ -338,6 +338,15 @@ impl Collector {
             && (cutoffs.records * 3 / 4..cutoffs.proposal).contains(&(position.elapsed - position.window))
     }
 
+    /// Returns whether the closed full poll has heard a quorum of the region, and further records would miss its round.
+    pub fn is_poll_sufficient(&self, context: &Context<'_>) -> bool {
+        let (nodes, quorum) = (context.get_nodes(), context.get_mesh().get_policy().quorum);
+        self.misses_binding_round(context)
+            && !self.attempt.is_requested
+            && nodes.iter().filter(|node| self.has_answered(context, **node)).count() as f64
+                >= quorum * nodes.len() as f64
+    }
+
     /// Returns whether the announced batch may close. While an outage holds up the round, batches would use up the signers' limit, and
     /// leave none for the last devices to return. So the later ones wait until a proposer asks, or for a timeout that doubles.
     fn poll_batch_request(&self, context: &Context<'_>, actions: &mut Actions) -> bool {

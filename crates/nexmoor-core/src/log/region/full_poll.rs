@@ -12,7 +12,8 @@ use super::triggers::has_window_reading;
 use crate::aggregator::Gather;
 use crate::environment::Environment;
 use crate::log::poll_times::{
-    compute_early_lead, compute_lead, compute_remaining_time, get_grace_limit, polls_provisional,
+    MIN_DEGRADED_COUNT, compute_early_lead, compute_lead, compute_remaining_time, get_grace_limit,
+    is_degraded, polls_provisional,
 };
 use crate::log::rank::{find_ended_cycle, is_current_full_poll};
 use crate::log::references::Reference;
@@ -20,9 +21,6 @@ use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{Record, ShardHeader, ShardPoll};
 use crate::{Instant, NodeId, ZoneId};
-
-/// A mesh with more absent devices than this, and than 2%, is degraded.
-const MIN_DEGRADED_COUNT: usize = 10;
 
 /// What a full poll waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -352,6 +350,10 @@ impl FullPoll {
             // The shards of a poll without a window have to ask their devices first.
             (None, None) => return limit,
             (None, Some(time)) => cutoffs.records.max((time - self.end) * 2),
+            // The shards have passed on the records of all but the window's last seconds.
+            _ if context.latest.get_header().is_some_and(|header| is_degraded(mesh, header)) => {
+                cutoffs.records * 7 / 16
+            }
             _ if absent_count > MIN_DEGRADED_COUNT => cutoffs.degraded_records,
             _ => cutoffs.records,
         };

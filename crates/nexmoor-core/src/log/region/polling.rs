@@ -119,7 +119,12 @@ impl RegionLeader {
             let item = request.map(|request| runtime.sign_request(id, RequestBody::PollShard(request)));
             if let Some(item) = item {
                 let build_request = || OutboundRequest {
-                    policy: RetryPolicy { work_time, ..RetryPolicy::DEFAULT },
+                    // A link that returns elsewhere says nothing about a batch that is not due yet.
+                    policy: RetryPolicy {
+                        work_time,
+                        keeps_backoff: batch_deadline.is_some(),
+                        ..RetryPolicy::DEFAULT
+                    },
                     ..OutboundRequest::new(Audience::Any, site.members.clone(), item.clone())
                 };
                 runtime.rpc.publish_topic(topic, id, build_request).supply_repetition(&item);
@@ -154,7 +159,8 @@ impl RegionLeader {
         self.repetition_time = now;
         runtime.environment.request_pass();
         let requests = self.run_collector(runtime, batches, |collector, context, _| {
-            let (poll, intake) = (collector.get_full_poll()?, &collector.intake);
+            let poll = collector.get_full_poll().filter(|_| !collector.is_poll_sufficient(context))?;
+            let intake = &collector.intake;
             let shards = poll.list_incomplete_shards(context, intake, has_recovered).into_iter();
             Some(Vec::from_iter(shards.map(|shard| poll.build_shard_poll(context, intake, shard))))
         })?;

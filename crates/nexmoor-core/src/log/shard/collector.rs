@@ -47,6 +47,8 @@ pub(super) struct Context<'a> {
     pub cycle_start_s: u64,
     /// Without replicas, only a record that names the poll's round answers it.
     pub has_replicas: bool,
+    /// See [`is_degraded`](crate::log::is_degraded).
+    pub is_degraded: bool,
     /// Whether a provisional record leaves the poll open.
     pub polls_provisional: bool,
     pub times: BatchTimes,
@@ -540,7 +542,8 @@ impl ShardCollector {
         let first = (self.pending.find_first_arrival(None))
             .filter(|_| is_awaited || repeated_count < MAX_UNCONFIRMED_COUNT)?;
         if let Some(Poll { times, repetition_time, .. }) = self.get_open_poll() {
-            let scheduled = [times.early_time, *repetition_time, times.get_halfway_time()];
+            let late_time = if context.is_degraded { times.late_time } else { times.early_time };
+            let scheduled = [times.early_time, late_time, *repetition_time, times.get_halfway_time()];
             let scheduled = scheduled.into_iter().filter(|time| first < *time && *time != Instant::NEVER);
             // The storing leader closes no batch during its poll, so a boot gains nothing from one of its own.
             return scheduled.min();

@@ -13,7 +13,7 @@ use self::collector::{Action, Context, Draft, ShardCollector, Unconfirmed};
 use self::pending::BatchTimes;
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
-use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, polls_provisional};
+use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, is_degraded, polls_provisional};
 use super::references::{Reference, count_input_fields};
 use super::region::has_window_reading;
 use crate::crypto::Digest;
@@ -45,6 +45,8 @@ pub(crate) struct ShardMember {
     copied_batches: Vec<(Digest, NodeId)>,
     /// The round of this device's latest outcome, and when that arrived.
     shown_round: (Option<Round>, Instant),
+    /// Whether that outcome shows a degraded mesh.
+    is_degraded: bool,
 }
 
 /// Returns the members of the storing sites of `shard`, in the order in which they lead.
@@ -84,6 +86,7 @@ impl ShardMember {
             announced_cycle: None,
             copied_batches: Vec::new(),
             shown_round: Default::default(),
+            is_degraded: false,
         }
     }
 
@@ -113,6 +116,7 @@ impl ShardMember {
             window_start: position.is_in_window.then(|| environment.get_cycle_start()),
             cycle_start_s: policy.get_cycle_start(position.cycle).as_secs(),
             has_replicas: mesh.get_policy().input_replicas > 0,
+            is_degraded: self.is_degraded,
             polls_provisional: polls_provisional(mesh),
             times: BatchTimes {
                 quiet_time: self.transit_time / 4,
@@ -427,6 +431,8 @@ impl ShardMember {
     pub fn advance_member(&mut self, runtime: &mut Runtime, latest: Option<(Round, &RoundHeader)>) {
         if self.shown_round.0 != latest.map(|(round, _)| round) {
             self.shown_round = (latest.map(|(round, _)| round), runtime.environment.now);
+            self.is_degraded =
+                latest.is_some_and(|(_, header)| is_degraded(&runtime.environment.mesh, header));
             latest
                 .into_iter()
                 .for_each(|(round, header)| self.collector.handle_outcome(round, &header.membership.absent));

@@ -17,7 +17,7 @@ use crate::clock::{is_time_checked, poll_time_check};
 use crate::crypto::{Digest, encode_value};
 use crate::ids::collect_unique_ids;
 use crate::interface::Event;
-use crate::log::awaits_late_sources;
+use crate::log::{awaits_late_sources, is_degraded};
 use crate::rpc::{ProbeTarget, Topic};
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -146,13 +146,20 @@ impl Drafter {
         let (environment, link_time) = (&runtime.environment, runtime.transport.get_recovery_time());
         let link_ms =
             environment.get_mesh_time().saturating_sub(environment.now - link_time).as_millis() as u64;
-        let is_outdated = |held: &&HeldSummary| {
+        let lacks_many = |held: &&HeldSummary| {
             let membership = &held.summary.membership;
             let is_reachable = |node: &NodeId| runtime.transport.is_reachable(environment, *node);
-            held.summary.batch.is_some_and(|header| header.closed_ms < link_ms)
-                && membership.absent.iter().filter(is_reachable).count() * CONTRIBUTORS_PER_RETURNING_DEVICE
-                    > membership.contributor_count as usize
+            membership.absent.iter().filter(is_reachable).count() * CONTRIBUTORS_PER_RETURNING_DEVICE
+                > membership.contributor_count as usize
         };
+        let is_outdated = |held: &&HeldSummary| {
+            held.summary.batch.is_some_and(|header| header.closed_ms < link_ms) && lacks_many(held)
+        };
+        // The end of an outage is still worth a wait.
+        let has_lasting_faults = plan.cycle.is_some()
+            && mesh.has_collecting_sites()
+            && runtime.get_latest_proposal().get_header().is_some_and(|header| is_degraded(&mesh, header))
+            && !selected.iter().flatten().any(|held| held.summary.batch.is_some() && lacks_many(held));
         let expected_notice =
             (plan.is_full_poll && mesh.has_collecting_sites() && selected.iter().flatten().any(is_outdated))
                 .then(|| (RoundTrigger::Background, link_time + environment.timing.get_round_time()));
@@ -166,6 +173,7 @@ impl Drafter {
                 .collect(),
             recovery_time: recoveries.map(find_recovery_time).max(),
             is_rival: find_passed_proposer(runtime).is_some(),
+            has_lasting_faults,
             stage_time,
             awaits_late_regions: awaits_late_sources(&mesh, runtime.get_latest_proposal()),
         };

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::simulator::Simulation;
@@ -86,5 +87,39 @@ fn a_summary_goes_to_the_successor_of_a_proposer_that_has_died_before_the_window
         }
     });
     run_binding_round(&mut simulation, &others);
+    assert_eq!(repetition_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn a_returning_link_repeats_no_poll_whose_batch_is_not_due() {
+    let options = GenerateOptions {
+        cycle_count: 2,
+        radio_profile: "wisun".into(),
+        medium: Medium::Hopping,
+        ..GenerateOptions::new(Kind::Calm, 300, 1)
+    };
+    let (period_s, window_s) = (options.cycle_duration_s, options.input_window_s);
+    let mut simulation =
+        Simulation::new(&generate_with(options, &[("groundwater.method", "direct")]), 1).unwrap();
+    let mesh = simulation.get_mesh().clone();
+    let configuration = mesh.get_first_configuration();
+    let leader = configuration.regions[0].list_members()[0];
+    let is_spare = |node: &NodeId| {
+        configuration.list_committees().all(|committee| !committee.members[..3].contains(node))
+    };
+    let neighbor = mesh.get_neighbors(leader).iter().map(|neighbor| neighbor.node).find(is_spare).unwrap();
+    simulation.run_until(period_s - 30.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[neighbor], 30.0 + window_s - 4.0);
+    simulation.run_until(period_s + window_s - 3.0);
+    let repetition_count = Arc::new(AtomicUsize::new(0));
+    let observed = repetition_count.clone();
+    observe_messages(&mut simulation, [leader], move |message| {
+        if let Message::Routed(Envelope { item: Item::Request(signed), is_repetition: true, .. }) = message
+            && matches!(signed.content.body, RequestBody::PollShard(_))
+        {
+            observed.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    simulation.run_for(8.0);
     assert_eq!(repetition_count.load(Ordering::Relaxed), 0);
 }

@@ -12,6 +12,7 @@ const SECOND_US: u64 = 1_000_000;
 const TIMES: PollTimes = PollTimes {
     start: Instant(15 * SECOND_US),
     early_time: Instant(0),
+    late_time: Instant(16 * SECOND_US),
     silence_start: Instant(18 * SECOND_US),
     earliest_end: Instant(20 * SECOND_US),
     overdue_time: Instant(22 * SECOND_US),
@@ -26,6 +27,7 @@ struct Fixture {
     /// The round of the outcome that arrives at 90 s.
     outcome_round: Round,
     queueing_allowance: Duration,
+    is_degraded: bool,
 }
 
 fn create_record(node: u32, sequence: u32) -> Record {
@@ -46,6 +48,7 @@ impl Fixture {
             window_start: Instant(0),
             outcome_round,
             queueing_allowance,
+            is_degraded: false,
         };
         fixture.start_poll(0, 1, &[4]);
         fixture
@@ -61,6 +64,7 @@ impl Fixture {
             window_start: Some(self.window_start)
                 .filter(|start| time_s * SECOND_US < start.0 + 20 * SECOND_US),
             has_replicas: true,
+            is_degraded: self.is_degraded,
             polls_provisional: true,
             times: BatchTimes {
                 quiet_time: Duration::from_secs(1),
@@ -428,5 +432,14 @@ fn a_further_reading_of_the_window_waits_for_no_confirmation() {
     for node in 0..3 {
         fixture.send_record(21, create_record(node, 2));
         assert_eq!(fixture.poll_batch(21), Some(([node].into(), None)));
+    }
+}
+
+#[test]
+fn a_degraded_mesh_passes_its_records_on_shortly_before_the_end_of_the_window() {
+    for (is_degraded, expected) in [(false, None), (true, Some(([0, 1].into(), None)))] {
+        let mut fixture = Fixture { is_degraded, ..Fixture::new() };
+        fixture.send_records(14, 0..2);
+        assert_eq!([15, 16].map(|time_s| fixture.poll_batch(time_s)), [None, expected]);
     }
 }
