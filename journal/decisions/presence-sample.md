@@ -39,12 +39,14 @@ The table has the nine colliding cases of `undecided_rounds` on seeds 1 to 12. T
 | rules | lost cycles of 108 |
 | --- | --- |
 | all but the check | 1 |
-| all | 21 or more |
+| all | 18 |
 | all, and a failed check starts no full poll near the scheduled one | 1 |
 
-A failed check had started a full poll shortly before the scheduled one. The round now waits for the scheduled one instead, and draws a new sample when a link returns. That new sample changed nothing in the first 72 of these cases.
+A failed check had started a full poll shortly before the scheduled one. The round now waits for the scheduled one instead, and draws a new sample when a link returns. These cases lose the same one cycle without that new sample.
 
 Seed 3 of `search --sharded` restarts all devices under a `quorum` of 0.9, and took 31 s. It passes since three further changes, which were not measured apart: recent records of a quorum replace the sample, a thin margin doubles it, and the error probability is 0.01 in place of 0.001.
+
+The sample at first included suspended and excluded devices, which a full poll does not need for its quorum, and it also ran for a round without a result. `the_suspension_of_a_region_whose_sites_have_died_meets_the_deadline` failed until both were left out.
 
 ## Cost under faults
 

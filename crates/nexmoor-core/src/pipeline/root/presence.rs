@@ -53,13 +53,19 @@ fn select_sample_size(present_count: usize, quorum_count: usize) -> usize {
     if has_margin { size } else { present_count.min(2 * SAMPLE_SIZE) }
 }
 
+/// Returns the number of devices that count toward the `quorum` of a full poll without an answer.
+fn count_exempt_devices(header: &RoundHeader) -> usize {
+    header.membership.suspended.get_count() + header.membership.excluded.get_count()
+}
+
 impl Sample {
     fn draw_devices(runtime: &mut Runtime, header: &RoundHeader) -> Self {
         let Runtime { environment, transport, .. } = runtime;
         let (mesh, node_count) = (environment.mesh.clone(), environment.mesh.get_node_count());
-        let mut nodes =
-            Vec::from_iter(mesh.get_nodes().filter(|node| !header.membership.absent.contains(*node)));
-        let quorum_count = (0..node_count).filter(|count| !has_quorum(&mesh, node_count - count)).count();
+        let mut nodes = Vec::from_iter(mesh.get_nodes().filter(|node| header.membership.is_present(*node)));
+        let quorum_count = (count_exempt_devices(header)..node_count)
+            .filter(|count| !has_quorum(&mesh, node_count - count))
+            .count();
         let sample_size = select_sample_size(nodes.len(), quorum_count);
         let required_count = compute_required_count(nodes.len(), quorum_count, sample_size);
         for index in 0..sample_size {
@@ -113,11 +119,17 @@ impl PresenceCheck {
                 && summary.batch.is_some_and(|batch| is_recent(batch.closed_ms / 1000))
         });
         let record_count: usize = recent.map(|summary| summary.record_count as usize).sum();
+        let Some(header) = proposal.get_header().filter(|header| header.has_result()) else { return true };
         let needs_check = proposal.has_new_snapshot()
             && proposal.full_poll_round != proposal.round
             && !is_recent(self.verified_s)
-            && !has_quorum(mesh, mesh.get_node_count().saturating_sub(record_count));
-        let Some(header) = proposal.get_header().filter(|_| needs_check) else { return true };
+            && !has_quorum(
+                mesh,
+                mesh.get_node_count().saturating_sub(record_count + count_exempt_devices(header)),
+            );
+        if !needs_check {
+            return true;
+        }
         // A returning link may have brought back the devices that the sample has left out.
         self.sample.take_if(|sample| sample.serial < runtime.transport.get_recovery_time().0);
         let sample = self.sample.get_or_insert_with(|| Sample::draw_devices(runtime, header));
