@@ -1,19 +1,20 @@
 //! Connects a [`Proposer`] to the transport: sends its ballots, and turns the council's replies into its events.
 
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 
 use super::acceptor::{binds_wrong_cycle, verify_lock};
 use super::proposer::{Context, Event, Proposer};
 use crate::crypto::Digest;
-use crate::manifest::PathSearch;
 use crate::rpc::Topic;
 use crate::runtime::Runtime;
+use crate::transport::Forwarder;
 use crate::wire::{Ballot, Certificate, Certified, Justification, RequestBody, Threshold};
 use crate::{Instant, NodeId};
 
 /// A candidate without a lock may be replaced after this many timeouts.
 const CANDIDATE_TIMEOUT_COUNT: u32 = 3;
+/// An absent member may be dead, or only in a late shard. It is asked after the members that are up to this many hops farther away.
+const ABSENCE_PENALTY_HOPS: usize = 8;
 
 /// Returns whether this device still asks for votes on the ballot `statement`. A member also refuses a delayed request of a
 /// view that the proposer has left, and then states the proposer's own current view, which must not end that one.
@@ -54,15 +55,20 @@ pub(crate) fn handle_refusal(
     Some(())
 }
 
-/// Returns the council's threshold with its members in the order in which this device asks them: the nearest first.
+/// Returns the council's threshold with its members in the order in which this device asks them: by the hops of their routes
+/// around the known failures. The excluded and the absent ones of the latest proposal come later.
 pub(crate) fn order_voters(runtime: &Runtime) -> Threshold {
     let (council, environment) = (&runtime.get_configuration().council, &runtime.environment);
-    let nodes = PathSearch::from_source(&environment.mesh, environment.node).map(|(node, _)| node);
-    let nearest = Vec::from_iter(nodes.filter(|node| council.contains(*node)).take(council.members.len()));
+    let Forwarder { router, detector, .. } = &runtime.transport.forwarder;
+    let reachable = runtime.transport.list_reachable(environment, &council.members);
+    let paths = router.find_paths(environment, &detector.links, &reachable, &[]);
+    let header = runtime.endorsements.find_latest_proposal().and_then(|proposal| proposal.get_header());
     let mut threshold = Threshold::for_quorum(council);
-    threshold.members.sort_by_key(|member| {
-        let rank = nearest.iter().position(|node| node == member).unwrap_or(usize::MAX);
-        (runtime.transport.forwarder.router.is_suspect(*member), rank)
+    threshold.members.sort_by_cached_key(|member| {
+        let rank = paths.iter().position(|path| path.last() == Some(member));
+        let is_absent = header.is_some_and(|header| header.membership.absent.contains(*member));
+        let penalty = if is_absent { ABSENCE_PENALTY_HOPS } else { 0 };
+        (router.is_suspect(*member), rank.map_or(usize::MAX, |rank| paths[rank].len() + penalty), rank)
     });
     threshold
 }
@@ -89,5 +95,27 @@ pub(crate) fn poll_decision(
             return Some(certified);
         }
         proposer.handle_event(Event::Prepared(certified.to_certificate()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloc::vec::Vec;
+
+    use super::*;
+    use crate::environment::Environment;
+    use crate::storage::{Store, StoredState};
+
+    #[test]
+    fn a_neighbor_behind_a_failed_link_is_asked_last() {
+        let mut runtime = Runtime::new(Environment::for_ring(7), Store::new(StoredState::default()));
+        let list_voters =
+            |runtime: &Runtime| Vec::from_iter(order_voters(runtime).members.iter().map(|node| node.0));
+        assert!(list_voters(&runtime)[..3].contains(&1));
+        let Runtime { environment, transport, .. } = &mut runtime;
+        let index =
+            environment.mesh.get_peers(NodeId(0)).iter().position(|peer| peer.node == NodeId(1)).unwrap();
+        transport.forwarder.detector.links.advance_reports(environment, [1 << index, 0, 0]);
+        assert_eq!(list_voters(&runtime), [0, 6, 5, 4, 3, 2, 1]);
     }
 }

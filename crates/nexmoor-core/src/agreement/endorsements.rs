@@ -4,7 +4,7 @@ use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 
 use crate::environment::Environment;
-use crate::wire::{Certificate, Endorsement, Statement};
+use crate::wire::{Certificate, Endorsement, Proposal, Statement};
 use crate::{Instant, Round};
 
 const MAX_EARLIER_COUNT: usize = 3;
@@ -20,6 +20,10 @@ pub(crate) struct Endorsements {
 impl Endorsements {
     pub fn find_endorsement(&self, prefix: [u8; 8]) -> Option<&Arc<Certificate<Endorsement>>> {
         Some(&self.latest.iter().find(|(other, _)| *other == prefix)?.1)
+    }
+
+    pub fn find_latest_proposal(&self) -> Option<&Arc<Proposal>> {
+        Some(&self.latest.front()?.1.content.proposal)
     }
 
     /// Returns whether a proposal for `next_round` has waited for its decision for longer than rounds take.
