@@ -163,7 +163,7 @@ pub enum Timer {
     RegionStall,
     /// A site releases the outcome of an incomplete round.
     PartialRelease,
-    /// The council has usually voted, so what would collide with its votes may leave: a probe, or parts of an outcome.
+    /// The council has usually voted, so a probe may leave, which would collide with its votes.
     CouncilVote,
     /// A site may answer the next fetches of an outcome.
     FetchRelease,

@@ -118,4 +118,17 @@ mod tests {
         transport.forwarder.detector.links.advance_reports(environment, [1 << index, 0, 0]);
         assert_eq!(list_voters(&runtime), [0, 6, 5, 4, 3, 2, 1]);
     }
+
+    #[test]
+    fn a_detoured_voter_keeps_its_rank_among_the_distant_ones() {
+        let mut runtime = Runtime::new(Environment::for_ring(16), Store::new(StoredState::default()));
+        let Runtime { environment, transport, .. } = &mut runtime;
+        let index =
+            environment.mesh.get_peers(NodeId(0)).iter().position(|peer| peer.node == NodeId(1)).unwrap();
+        transport.forwarder.detector.links.advance_reports(environment, [1 << index, 0, 0]);
+        // Device 4 is 4 hops away by the plan and 12 now, and precedes device 8 in this order.
+        let mut members = [0, 15, 4, 8].map(NodeId);
+        transport.forwarder.detector.links.sort_detoured_last(&environment.mesh, &mut members);
+        assert_eq!(members, [0, 15, 4, 8].map(NodeId));
+    }
 }

@@ -170,13 +170,16 @@ impl LinkState {
         self.failed_links.is_empty() || !self.unreachable.get_or_init(compute_unreachable).contains(node)
     }
 
-    /// Moves those of `members` to the end that the plan has near the first one, and that failed links have put far from it.
+    /// Moves the `members` that are far from the first one to the end, if failed links have put any of them there. They keep their
+    /// order, so a short detour does not come after a member that the plan has far away.
     pub fn sort_detoured_last(&self, mesh: &Mesh, members: &mut [NodeId]) {
         let Some(&first) = members.first().filter(|_| !self.failed_links.is_empty()) else { return };
         let working = list_near_nodes(mesh, first, |link_index| !self.is_failed(link_index));
         if !members.iter().all(|member| working.contains(member)) {
             let planned = list_near_nodes(mesh, first, |_| true);
-            members.sort_by_key(|member| planned.contains(member) && !working.contains(member));
+            if members.iter().any(|member| planned.contains(member) && !working.contains(member)) {
+                members.sort_by_key(|member| !working.contains(member));
+            }
         }
     }
 

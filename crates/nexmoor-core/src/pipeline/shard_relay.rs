@@ -7,10 +7,11 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use crate::manifest::{Configuration, Medium};
 use crate::runtime::Runtime;
 use crate::wire::{
-    BatchIdPrefix, Certified, EntryTag, Item, Outcome, OutcomePiece, ShardBatch, Statement, TagField,
-    TaggedEntry,
+    BatchIdPrefix, Certified, EntryTag, Item, Outcome, OutcomePiece, Progress, ShardBatch, StageState,
+    Statement, TagField, TaggedEntry, Vote,
 };
 use crate::{Mesh, NodeId, ZoneId};
 
@@ -89,26 +90,86 @@ pub(super) fn is_collector(runtime: &Runtime, shard: ZoneId) -> bool {
         .any(|(_, other)| other.get_collecting_site(mesh, shard).contains(node))
 }
 
-/// Passes `piece` on to the devices of `zone` whose records this device collects. Returns `None` if it lacks one of
-/// [`OutcomePiece::tag_batches`], as after a restart.
-pub(crate) fn relay_piece(runtime: &mut Runtime, zone: ZoneId, piece: &OutcomePiece) -> Option<()> {
-    let mesh = runtime.environment.mesh.clone();
-    let mut copy = OutcomePiece {
-        outcome: piece.outcome.clone(),
-        update: piece.update.clone(),
-        signatures: piece.signatures.clone(),
-        ..OutcomePiece::default()
-    };
-    if let Some(outcome) = copy.outcome.as_mut().filter(|_| !piece.tag_batches.is_empty()) {
+/// Returns `piece` as the devices get it, or `None` if this device lacks one of [`OutcomePiece::tag_batches`], as after a restart.
+fn restore_piece(runtime: &Runtime, piece: &OutcomePiece) -> Option<OutcomePiece> {
+    let OutcomePiece { mut outcome, update, signatures, .. } = piece.clone();
+    if let Some(outcome) = outcome.as_mut().filter(|_| !piece.tag_batches.is_empty()) {
         let prefixes = piece.tag_batches.iter().take(MAX_BATCH_COUNT);
         let batches = prefixes.map(|prefix| runtime.led_batches.find_batch(prefix));
-        restore_tags(&mesh, Arc::make_mut(outcome), &batches.collect::<Option<Vec<_>>>()?)?;
+        restore_tags(
+            &runtime.environment.mesh,
+            Arc::make_mut(outcome),
+            &batches.collect::<Option<Vec<_>>>()?,
+        )?;
     }
+    Some(OutcomePiece { outcome, update, signatures, ..OutcomePiece::default() })
+}
+
+/// Returns the devices of `zone` whose records this device collects.
+fn list_collected_nodes(runtime: &Runtime, zone: ZoneId) -> Vec<NodeId> {
+    let mesh = &runtime.environment.mesh;
     let mut nodes = if mesh.has_zone(zone) { mesh.get_zone_nodes(zone).to_vec() } else { Vec::new() };
     let mut shards = crate::ids::collect_unique_ids(nodes.iter().map(|node| mesh.get_node_shard(*node)));
     shards.retain(|shard| is_collector(runtime, *shard));
     nodes.retain(|node| shards.contains(&mesh.get_node_shard(*node)));
-    let Runtime { environment, transport, .. } = runtime;
-    transport.send_around(environment, &nodes, &piece.excluded, Item::OutcomePiece(copy));
-    Some(())
+    nodes
+}
+
+/// Returns whether frames for `nodes` may collide with those of the council's vote.
+pub(super) fn can_delay_votes(
+    mesh: &Mesh,
+    configuration: &Configuration,
+    mut nodes: impl Iterator<Item = NodeId>,
+) -> bool {
+    mesh.get_manifest().radio.medium != Medium::Ideal
+        && nodes.any(|node| configuration.council.contains(node))
+}
+
+/// Returns whether only the signatures follow `outcome`, and no update.
+fn is_complete(outcome: &Outcome) -> bool {
+    outcome.stages.iter().all(|state| matches!(state, StageState::Done(_) | StageState::Failed(_)))
+}
+
+/// Passes the pieces on. An unsigned part for a zone with a council member waits for its signatures, since its frames would
+/// collide with the votes.
+#[derive(Default)]
+pub(crate) struct ShardRelay {
+    /// The parts that wait, by their zones.
+    unsigned: BTreeMap<ZoneId, Arc<Outcome>>,
+    /// The latest signatures that have arrived alone, and may have overtaken their part.
+    signatures: Option<(Progress, Vote)>,
+}
+
+impl ShardRelay {
+    /// Passes `piece` on to the devices of `zone` whose records this device collects. Returns `None` if it cannot restore the tags.
+    pub fn relay_piece(&mut self, runtime: &mut Runtime, zone: ZoneId, piece: &OutcomePiece) -> Option<()> {
+        let (mut copy, mut nodes) = (restore_piece(runtime, piece)?, list_collected_nodes(runtime, zone));
+        let configuration = runtime.get_configuration();
+        let has_voter = can_delay_votes(&runtime.environment.mesh, &configuration, nodes.iter().copied());
+        let Runtime { environment, transport, .. } = runtime;
+        match (&copy.outcome, &copy.update, &copy.signatures) {
+            (Some(outcome), None, None) if has_voter && is_complete(outcome) => {
+                copy.signatures =
+                    self.signatures.clone().filter(|(progress, _)| *progress == outcome.get_stage_progress());
+                if copy.signatures.is_none() {
+                    self.unsigned.insert(zone, outcome.clone());
+                    return Some(());
+                }
+            }
+            (None, None, Some((progress, _))) => {
+                self.signatures.clone_from(&copy.signatures);
+                let signed =
+                    self.unsigned.extract_if(.., |_, outcome| outcome.get_stage_progress() == *progress);
+                for (zone, outcome) in signed {
+                    let targets =
+                        Vec::from_iter(nodes.extract_if(.., |node| environment.mesh.is_in_zone(*node, zone)));
+                    let whole = OutcomePiece { outcome: Some(outcome), ..copy.clone() };
+                    transport.send_around(environment, &targets, &piece.excluded, Item::OutcomePiece(whole));
+                }
+            }
+            _ => {}
+        }
+        transport.send_around(environment, &nodes, &piece.excluded, Item::OutcomePiece(copy));
+        Some(())
+    }
 }

@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use super::outcomes::{View, verify_outcome};
 use crate::pipeline::region::get_fetch_interval;
-use crate::pipeline::shard_relay::{is_collector, relay_piece};
+use crate::pipeline::shard_relay::{ShardRelay, is_collector};
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
 use crate::runtime::{Runtime, Verdict};
 use crate::timer::Timer;
@@ -29,6 +29,7 @@ struct Queue {
 #[derive(Default)]
 pub(crate) struct ShardFetches {
     queues: BTreeMap<ZoneId, Queue>,
+    relay: ShardRelay,
     /// A device of each part whose tags this device could not restore, until the signatures have passed.
     dropped: BTreeSet<NodeId>,
 }
@@ -90,7 +91,7 @@ impl ShardFetches {
         (zone, piece): (ZoneId, &OutcomePiece),
         latest: Option<&View>,
     ) {
-        if relay_piece(runtime, zone, piece).is_none() && runtime.environment.mesh.has_zone(zone) {
+        if self.relay.relay_piece(runtime, zone, piece).is_none() && runtime.environment.mesh.has_zone(zone) {
             self.dropped.extend(runtime.environment.mesh.get_zone_nodes(zone).first());
         }
         if piece.signatures.is_some() {

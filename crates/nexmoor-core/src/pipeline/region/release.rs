@@ -13,7 +13,7 @@ use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::evaluator::Evaluator;
-use crate::pipeline::shard_relay::omit_tags;
+use crate::pipeline::shard_relay::{can_delay_votes, omit_tags};
 use crate::rpc::Topic;
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -26,8 +26,6 @@ use crate::wire::{
 };
 use crate::{Instant, NodeId, ZoneId};
 
-/// With fewer regions, every site is near the council, and no distant one waits for a decision that the parts have delayed.
-const MIN_YIELDING_REGION_COUNT: usize = 3;
 /// In a mesh with shards, one release serves the fetchers of this many cells. Those of a whole region would jam a relay for a minute.
 const MAX_FETCHED_CELL_COUNT: usize = 4;
 
@@ -43,8 +41,7 @@ struct Part {
     recipients: Vec<NodeId>,
     /// The members that can relay it, in order.
     relays: Vec<NodeId>,
-    /// Whether its route or its zone has a member of the council. It then waits for the usual end of the vote, since their
-    /// frames would collide.
+    /// Whether its route has a member of the council. It then waits for the decision, since its frames would collide with the votes.
     crosses_council: bool,
     /// The relay that has got it, when, and whether that has got the signatures too.
     sent: Option<(Option<NodeId>, Instant, bool)>,
@@ -178,11 +175,9 @@ fn poll_due_release(environment: &mut Environment, computation: &Computation, re
         || environment.poll_deadline(Timer::PartialRelease, deadline)
 }
 
-/// Sends `parts` without signatures. Those that cross the council wait for the usual end of its vote.
+/// Sends `parts` without signatures. Those that cross the council wait for its decision.
 fn send_early_parts(runtime: &mut Runtime, computation: &Computation, parts: &mut [Part]) {
-    let vote_end = computation.arrival + runtime.environment.timing.get_timeout(0) / 2;
-    let is_vote_overdue = runtime.environment.poll_deadline(Timer::CouncilVote, vote_end);
-    let due_parts = parts.iter_mut().filter(|part| is_vote_overdue || !part.crosses_council);
+    let due_parts = parts.iter_mut().filter(|part| computation.decision.is_some() || !part.crosses_council);
     due_parts.for_each(|part| part.send_part(runtime, None));
 }
 
@@ -282,9 +277,8 @@ fn build_draft(
         });
         let route =
             transport.plan_route(environment, leader.as_slice(), Delivery::Paths(PathChoice::Proven), false);
-        let mut nodes = route.get_hops()[1..].iter().map(|hop| &hop.node).chain(&recipients);
-        let crosses_council = mesh.get_regions().len() >= MIN_YIELDING_REGION_COUNT
-            && nodes.any(|node| computation.configuration.council.contains(*node));
+        let hops = route.get_hops()[1..].iter().map(|hop| hop.node);
+        let crosses_council = can_delay_votes(mesh, &computation.configuration, hops);
         let update = released
             .iter()
             .filter(|earlier| earlier.recipients == recipients)

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::agent::OutboundFilter;
+use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::{
     AbridgedContent, Envelope, Item, Message, OutcomePiece, OutcomeQuery, ShardFetch, StageState, TagField,
 };
@@ -142,6 +143,30 @@ fn a_site_sends_no_short_tags_and_one_copy_of_its_signatures() {
     assert_eq!(list_tag_fields(&mesh, &items), vec![TagField::Derived; mesh.get_node_count()]);
     let is_part = |item: &&Item| matches!(item, Item::OutcomePiece(OutcomePiece { outcome: Some(_), .. }));
     assert_eq!(items.len() - items.iter().filter(is_part).count(), mesh.get_regions().len());
+}
+
+#[test]
+fn a_shard_with_a_council_member_gets_its_part_only_with_the_signatures() {
+    let mut scenario = create_shards();
+    scenario.deployment.workflow.stages.truncate(1);
+    scenario.deployment.radio.medium = Medium::Hopping;
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    let is_for_devices =
+        |item: &Item| matches!(item, Item::OutcomePiece(OutcomePiece { relayed_zone: None, .. }));
+    let (mesh, items) = (simulation.get_mesh().clone(), record_items(&mut simulation, is_for_devices));
+    assert_binding_total(&mut simulation, SETTLE_S, None);
+    let council = &mesh.get_first_configuration().council;
+    let mut central_count = 0;
+    for item in items.lock().unwrap().iter() {
+        if let Item::OutcomePiece(OutcomePiece { outcome: Some(outcome), signatures, .. }) = item
+            && mesh.get_zone_nodes(outcome.part.zone).iter().any(|node| council.contains(*node))
+        {
+            assert!(signatures.is_some(), "{:?}", outcome.part.zone);
+            central_count += 1;
+        }
+    }
+    assert!(central_count > 0);
 }
 
 #[test]

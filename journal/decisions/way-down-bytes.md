@@ -1,0 +1,71 @@
+# The way down without its tags, and repairs in the round's shape
+
+## Problem
+
+At commit cc3574b1, the last of 4,000 devices on Wi-SUN settled 12 to 17 s after the endorsement, where one flood takes 5.8 s. The target is 9 to 10 s.
+In `mixed` with 1,000 devices, the council's vote alone took 7 s on average, and outcomes were 44% of all bytes.
+
+## Method
+
+Scripts read `nexmoor simulate --trace-file` (`experiments/way_down/`). All times count from the endorsement's first transmission, since the way up changed throughout.
+One cycle varies by about 1 s, so only the rows of one table can be compared, and a difference below 0.5 s proves little. The machine was shared, so the samples are small.
+
+The traces showed four things:
+
+- The signatures decide in most shards. They took 2 to 5 s from the site to the collecting leader, behind the site's own parts.
+- A region's signatures left as one item for each shard, so the first hops carried 700 bytes instead of 80.
+- Nearly every hop of over 1.8 s was two frames of 400 to 750 bytes from hidden senders at one receiver: two shards' trees, or a tree and a site's route.
+- The proposer chose its 11 voters by planned distance. In seed 61012 of `mixed`, two of them were 35 hops away behind failed links, while nearer members were idle.
+
+## The tags
+
+The 32-bit tags were 250 of a part's 620 bytes.
+
+| option | verdict |
+| --- | --- |
+| The site sends the tags after its batch, ahead of the proposal. | Not built. It adds 2.4 kB for each region to the way up, and the tags would need another salt than the header's hash of the inputs. |
+| **The collecting leader computes them from its own batches.** | Chosen. It needs no further frame. The site names the batches by 3 bytes each, and states each tag that does not follow from them. |
+| **An extra round states no tag for an entry that is unchanged since the full poll.** | Chosen. The leader's batches of that round hold only a few records, so the previous option gains nothing there. |
+
+**Why the first is safe.** It is a compression. The signatures cover the part with all of its tags, so a device verifies what it verified before. A leader that restores a wrong tag makes the part invalid, as it always could.
+
+**Why the second is safe.** The site certifies, for round r, that the entry's input has entered the table in the full poll's round b or earlier. The input of an entry changes only together with `EntryInput::round`.
+So every table from b to r has that input, and a device that has verified its entry in an outcome of one of those rounds knows it. A device without such an outcome, and so every new boot, cannot use the field, and D5 still rests on a long tag.
+An input that corrupt firmware has signed after round b has a later round, and gets a tag with all 30 bits of its hash.
+
+My first rule tested only `record_round`. But `Table::revert_presence` lowers that for a device that a full poll has not heard, although its record counts. A device could then have settled on its previous input. I found that by reading, before any run.
+The record version may still be later than the one that the device assumes. It then repeats its record, and acknowledges nothing early.
+
+## Results
+
+RESULTS
+
+## The council
+
+| variant | `mixed`, 1,000: mean vote of seeds 61002, 61010, 61012 | `valley`, 1,000 | kept |
+| --- | --- | --- | --- |
+| cc3574b1 | 5.7, 6.9, 11.7 s | 4.6 s | |
+| the smaller parts | | 4.1 s | yes |
+| and voters in the order of their routes, absent ones later | 4.6, 6.8, 6.5 s | | yes |
+| and the proposal to all 16, a hedge after 60% of its delay, with two more spares and no proposal in it | 4.5, 6.6, 6.3 s | | no |
+| and 13 voters from the start | 5.0, 5.7 s | 4.4 s | no |
+| no merging of votes | | 5.3 s | no |
+
+Each `mixed` figure has about 25 rounds. I had expected the earlier hedge to gain 2 s, since a lost vote waits 3 to 5 s for it. Its requests and votes cost as much at the proposer's radio.
+
+## Repairs
+
+A device now fetches from its collecting site. That member answers from its own outcome if it can, which covers every device that only lacks the previous header. It sends the storing site one list of the others in each interval.
+That replaces the 32 time slots by which each device staggered its fetch during congestion. While the scheduled round runs, no site serves an outcome from before it, and pending fetchers are dropped.
+
+- The reply was at first an unverified piece, as in a release. A garbling relay between the sites would then have spoiled every reply, since no device could penalize that route. The collecting member now verifies the reply.
+- The collecting member repeats nothing. With its own retries, each partial reply changed the list and drew the rest again.
+- Replies still have one part for each cell, with whole entries. A part for the shard would save a quarter, since the entries are most of it. Long tags cannot replace them: a device forgets the record of a binding round once it accepts a later one.
+- A repeated record still goes to the storing site with its signature, since it also repairs a record that no table holds.
+
+## What stands in the way
+
+- **The chain is serial.** Two ballots take 3 to 4 s, the decision 1.5 to 3 s to the site, the site's vote 0.35 s, the signatures 1.5 to 2.5 s to the collecting leader and 1 s to the devices. That is 8 to 9 s in the median region, and the slowest of 64 shards adds one or two collisions of 1.5 s.
+- **Devices cannot take the council's signatures instead of the site's.** A site could sign "this outcome, if that ballot is certified" at once, which saves its vote and its detour, about 1.2 s. But an input would be acknowledged before any site has stored the decision, so an epoch after the council's loss could drop it.
+- **One ballot instead of two** needs all 16 members, and the farthest is twice as far away as the eleventh.
+- **A collecting leader that dies after its batch costs its shard 7 to 9 s,** and a relay on a site's route 2 s (`valley`, 1,000 devices, seed 61001, one run). The site learns of the death only from its part, and then sends the whole part to the next member. A copy for that member in every round would add a long frame at each leader.
