@@ -109,7 +109,7 @@ Existing tests failed with mask 16367, and each led to a narrower rule. The corr
 
 ## What remains
 
-In the order in which to build it:
+In the order in which to build it. Step 1 and most of step 2 [are built since](way-down-bytes.md#repairs).
 
 1. **Sites serve no fetcher during the scheduled round.** In cycle 6 of 11415, replies for the previous cycle's round were the largest kind on the bridge that delayed the polls by 30 s: 3 of 9 to 12 kB in each 30 s. In `Release::advance_release` and `handle_fetch`, skip the fetchers of a round that does not bind the current cycle while `Transport::poll_binding_round` holds. Drop the pending fetchers when the window starts, since the next outcome replaces theirs.
 2. **A fetch takes the round's shape.** A reply for one cell repeats the whole header, so a shard costs five replies of 700 to 1,300 B. Let a device ask its collecting leader, which sends the site one list of fetchers. The site replies with one part for the shard, with long tags for those devices, through `OutcomePiece::relayed_zone`. That also replaces the forwarding of repeated records and its budget. It needs a new item, and so a link version.
