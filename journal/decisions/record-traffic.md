@@ -30,6 +30,11 @@ Each figure is the last device's time in a binding round of 1,000 devices, from 
 
 Two seeds show little by themselves, so the rules rest on the traces. Rule 1 was not measured alone.
 
+On commit 27fa3062, `streaming` had 100% timely answers on the unused seeds 61003 and 61004, and its slowest cycle took 23.9 s.
+
+`steady` with 4,000 devices still misses its 30 s there: seeds 61001 and 61002 take 31.2 and 62.7 s in the first cycle, and 25.6 and 30.1 s in the second. Its aquifer needs a phase, so each round takes 15 to 23 s after its proposal.
+In the cycle of 62.7 s, the binding round listed 11 devices as absent, and a second round followed.
+
 ## Not built
 
 - **No record during a burst.** Only its last record counts, but about 2% of the devices of `busy_sensors` have bursts, so this saves a tenth of the records. A lost final record would then cost a more recent reading.

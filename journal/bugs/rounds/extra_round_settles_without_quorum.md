@@ -9,4 +9,4 @@
 
 **Cost.** Such a round takes 2 to 5 s longer at 250 and 1,000 devices, and 6 to 28% more bytes. Near the quorum, a failed check can delay it by minutes.
 
-**Tests.** `an_extra_round_does_not_settle_on_a_side_that_lacks_one_device_of_the_quorum` fails without the fix. `an_extra_round_needs_no_full_poll_while_the_quorum_is_connected` guards its cost.
+**Tests.** `an_extra_round_does_not_settle_on_a_side_that_lacks_one_device_of_the_quorum` fails without the fix. `an_extra_round_needs_no_full_poll_while_the_quorum_is_connected` guards its cost. The script now passes, with and without its trigger.

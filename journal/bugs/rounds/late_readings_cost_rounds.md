@@ -17,6 +17,8 @@ The simulator hid it, since its submissions took no time. They now take a seeded
 | in the window's last 20 ms | 45, 49, 39, 31 | 30, 31, 42, 31 | 15, 14, 15, 16 |
 | 0.2 to 2.5 s after it | 41, 40, 48, 29 | 43, 42, 32, 31 | 32, 29, 31, 29 |
 
+With 4,000 simulated devices (seed 61001, commit 27fa3062) and four readings from the last 20 ms, both warm cycles had one round, and took 23.6 and 21.5 s. We did not run 4,000 real agents again.
+
 **Cost.** A shard whose device lacks its usual reading closes up to 0.2 s later. No leader waits longer than before for a silent device, so a late or corrupt one gains no means to delay the binding round.
 
 **Wrong guess.** We landed the first rule after a test with 96 devices had passed. That test had no waiting client and no new quota, so only a trace of 1,000 devices showed the second cause.

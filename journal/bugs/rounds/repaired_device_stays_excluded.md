@@ -6,4 +6,4 @@
 
 **Fix.** While its link is down, the verdict expires one period after the wrong echo. The neighbors that still hear a corrupt device keep testing and accusing it, and a returning link is tested at once.
 
-**Test.** `a_repaired_device_is_readmitted_while_two_of_its_links_are_down`.
+**Test.** `a_repaired_device_is_readmitted_while_two_of_its_links_are_down`. The script now passes, with and without its trigger.

@@ -28,9 +28,11 @@ That limit no longer applies until the poll's deadline (`a_further_reading_of_th
 
 **Checks of the first three fixes.** In 24 simulated cycles of 250 devices, on `ideal` and Wi-SUN, none of 96 second readings from the window's last half second was missed.
 The tester's load without faults, on 30 real agents in three shards with a period of 20 s, had three misses in 5 minutes before, and one after. That reading was stored 30 ms before the window's end, and was not traced.
+With the fourth fix and a period of 30 s, 7 minutes of that load had none.
 
 ## Still open
 
+In one of 12 cycles of `streaming` with 1,000 devices, one link into a collecting leader delivered no record for 12 s, and two readings missed the round.
 In the remaining misses that we traced, the load had congested the radio, and the record spent 7 to 13 s in queues. The leader stops waiting before that, so that the other devices meet the deadline, and lists the device as present on its earlier reading of the window.
 Only that device's `is_input_outdated` shows it (`known_issue_a_further_reading_that_waits_in_a_queue_counts_or_its_device_is_absent`).
 Listing such devices as `absent` [has cost the quorum before](second_reading_lost.md#failed-attempt-every-provisional-record-needs-a-successor), so we did not try it again.
