@@ -12,8 +12,8 @@ use super::triggers::has_window_reading;
 use crate::aggregator::Gather;
 use crate::environment::Environment;
 use crate::log::poll_times::{
-    MIN_DEGRADED_COUNT, compute_early_lead, compute_lead, compute_remaining_time, get_grace_limit,
-    is_degraded, polls_provisional,
+    MIN_DEGRADED_COUNT, awaits_late_sources, compute_early_lead, compute_lead, compute_remaining_time,
+    get_grace_limit, is_degraded, polls_provisional,
 };
 use crate::log::rank::{find_ended_cycle, is_current_full_poll};
 use crate::log::references::Reference;
@@ -355,6 +355,8 @@ impl FullPoll {
                 cutoffs.records * 7 / 16
             }
             _ if absent_count > MIN_DEGRADED_COUNT => cutoffs.degraded_records,
+            // First records are five times as long, and a device that the batch leaves out has no earlier input to count.
+            _ if awaits_late_sources(mesh, context.latest) => cutoffs.records * 2,
             _ => cutoffs.records,
         };
         limit.min(self.end + min_wait + deadline * awaited_count / (heard_count + awaited_count).max(1))
