@@ -43,6 +43,7 @@ impl CouncilDisks {
 pub(crate) struct DiskPoll {
     /// Tells the replies from those to an earlier poll.
     pub challenge: Digest,
+    pub start: Instant,
     pub deadline: Instant,
     /// The members that have not replied.
     pub awaited_members: Vec<NodeId>,
@@ -50,8 +51,8 @@ pub(crate) struct DiskPoll {
 }
 
 impl DiskPoll {
-    pub fn new(challenge: Digest, deadline: Instant, members: &[NodeId]) -> Self {
-        Self { challenge, deadline, awaited_members: members.into(), disks: CouncilDisks::default() }
+    pub fn new(challenge: Digest, [start, deadline]: [Instant; 2], members: &[NodeId]) -> Self {
+        Self { challenge, start, deadline, awaited_members: members.into(), disks: CouncilDisks::default() }
     }
 
     pub fn is_finished(&self, now: Instant) -> bool {
@@ -73,7 +74,7 @@ mod tests {
     #[test]
     fn only_a_members_reply_to_the_current_challenge_counts() {
         let challenge = Digest([1; 20]);
-        let mut poll = DiskPoll::new(challenge, Instant(10), &[NodeId(1)]);
+        let mut poll = DiskPoll::new(challenge, [Instant(0), Instant(10)], &[NodeId(1)]);
         poll.handle_report(NodeId(2), challenge, DiskReport::default());
         poll.handle_report(NodeId(1), Digest::default(), DiskReport::default());
         assert!(

@@ -187,7 +187,7 @@ impl Starting {
             (Digest(environment.generate_random()), environment.now + environment.timing.get_round_timeout());
         self.poll = Some(DiskPoll::new(
             challenge,
-            deadline,
+            [environment.now, deadline],
             &environment.mesh.get_first_configuration().council.members,
         ));
         environment.request_pass();
@@ -206,10 +206,21 @@ impl Starting {
         (disks, is_finished)
     }
 
-    pub fn advance_poll(&self, runtime: &mut Runtime) {
-        let Some(poll) = self.poll.as_ref().filter(|poll| !poll.is_finished(runtime.environment.now)) else {
+    pub fn advance_poll(&mut self, runtime: &mut Runtime) {
+        let Some(poll) = self.poll.as_mut().filter(|poll| !poll.is_finished(runtime.environment.now)) else {
             return;
         };
+        // Members to which all paths have failed get only a phase's timeout, if the others are a quorum with one to spare.
+        let Runtime { environment, transport, .. } = &mut *runtime;
+        let (timing, quorum) =
+            (environment.timing, environment.mesh.get_first_configuration().council.quorum);
+        if poll.disks.reports.len() > quorum.into()
+            && poll.awaited_members.iter().all(|member| !transport.is_reachable(environment, *member))
+            && environment.poll_deadline(Timer::StartPollTimeout, poll.start + timing.get_phase_timeout())
+        {
+            poll.deadline = environment.now;
+            return;
+        }
         runtime.environment.poll_deadline(Timer::StartPollTimeout, poll.deadline);
         for member in &poll.awaited_members {
             runtime.publish_request(

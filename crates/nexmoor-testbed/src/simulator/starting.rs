@@ -24,6 +24,8 @@ pub(super) struct StartState {
     pending: Option<(Arc<Fleet>, Microseconds)>,
     /// The device whose agent polls the council's disks for the first start.
     polling_device: Option<NodeId>,
+    /// The first start, which the command sends again until a quorum of the council has it.
+    signed: Option<Arc<SignedStart>>,
 }
 
 impl StartState {
@@ -80,12 +82,16 @@ impl Simulation {
                 return false;
             }
             Some((_, (disks, true))) if disks.has_voting_quorum(council) => return true,
-            Some((device, (disks, true))) if self.start.recorded.is_none() => {
-                if let Ok((_, Some(start))) = self.start.sign_start(fleet, &disks) {
+            Some((device, (disks, true))) => {
+                if self.start.signed.is_none() {
+                    self.start.signed =
+                        self.start.sign_start(fleet, &disks).ok().and_then(|(_, start)| start);
+                }
+                if let Some(start) = self.start.signed.clone() {
                     self.update_agent(device, |agent, now| agent.submit_start(now, &start));
                 }
             }
-            _ => {}
+            None => {}
         }
         let running = mesh.get_nodes().filter(|node| self.find_running_agent(fleet, *node).is_some());
         self.start.polling_device = running.min_by_key(|node| !council.contains(*node));

@@ -376,11 +376,18 @@ impl ShardCollector {
         let answers = |record: &Record| answers_poll(context, record, *round);
         let unconfirmed = self.unconfirmed.iter().flat_map(|unconfirmed| &unconfirmed.draft.batch.records);
         let on_way = BTreeSet::from_iter(unconfirmed.map(|record| record.node));
+        // After an outage, the devices report by themselves, and the poll crosses the batches with their records.
+        let is_undecided = |passed: &Passed| {
+            passed.poll.is_none_or(|(_, polled_cycle)| polled_cycle != *cycle)
+                && passed.first_time > context.shown_round.1.max(context.times.window_end)
+                && context.now < passed.first_time + context.redelivery_interval
+        };
         let mut unheard = BTreeSet::new();
         self.dropped.retain(|_, time| context.window_start.is_some_and(|start| *time >= start));
         let is_lacking = |node: &NodeId| !held.contains(*node) || self.dropped.contains_key(node);
         for node in Vec::from_iter(context.nodes.iter().copied().filter(is_lacking)) {
-            let passed = self.passed.get(&node).filter(|passed| passed.poll == Some((*round, *cycle)));
+            let passed = (self.passed.get(&node))
+                .filter(|passed| passed.poll == Some((*round, *cycle)) || is_undecided(passed));
             match (self.pool.find_record(node), passed.map(|passed| passed.signed.clone())) {
                 (Some(record), _) if answers(record) => {}
                 (None, Some(signed)) if answers(&signed.content) && on_way.contains(&node) => {}

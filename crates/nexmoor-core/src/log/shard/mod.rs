@@ -106,7 +106,10 @@ impl ShardMember {
     ) -> T {
         let Runtime { environment, transport, .. } = runtime;
         let (mesh, position, now) = (&environment.mesh, environment.get_cycle_position(), environment.now);
-        let (policy, window_end) = (mesh.get_policy(), environment.get_cycle_start() + position.window);
+        // The cycle may have started before this boot.
+        let window_end =
+            Instant((now + position.window).0.saturating_sub(position.elapsed.as_micros() as u64));
+        let policy = mesh.get_policy();
         let context = Context {
             mesh,
             now,

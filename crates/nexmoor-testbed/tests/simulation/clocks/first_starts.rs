@@ -152,6 +152,24 @@ fn a_start_at_an_ordinary_device_reaches_the_council_and_a_device_that_was_off()
 }
 
 #[test]
+fn a_start_does_not_wait_a_round_timeout_for_a_dead_member() {
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&super::create_grid(6), options).unwrap();
+    let council = simulation.get_mesh().get_first_configuration().council.members.clone();
+    inject_fault(&mut simulation, FaultKind::Crash, &council[15..], PERMANENT_S);
+    simulation.run_for(SETTLE_S);
+    let (start_s, timeout_s) =
+        (simulation.get_time_s(), simulation.get_mesh().get_round_timeout().as_secs_f64());
+    simulation.start_mesh(council[0]).unwrap();
+    assert!(
+        simulation.get_time_s() - start_s < timeout_s * 3.0 / 4.0,
+        "{} s of {timeout_s} s",
+        simulation.get_time_s() - start_s
+    );
+    acknowledge_input(&mut simulation, council[0], 2.0);
+}
+
+#[test]
 fn a_needed_member_with_an_empty_disk_gets_its_acknowledged_input_by_an_epoch() {
     for (node, outage_s) in [0, 1].map(NodeId).into_iter().flat_map(|node| [(node, 0.1), (node, 10.0)]) {
         let scenario = create_scenario(2, [(0, 1)]);

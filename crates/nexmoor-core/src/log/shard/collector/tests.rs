@@ -443,3 +443,12 @@ fn a_degraded_mesh_passes_its_records_on_shortly_before_the_end_of_the_window() 
         assert_eq!([15, 16].map(|time_s| fixture.poll_batch(time_s)), [None, expected]);
     }
 }
+
+#[test]
+fn a_poll_after_an_outage_asks_no_device_whose_record_is_on_its_way() {
+    let mut fixture = Fixture { collector: ShardCollector::new(ZoneId::ROOT), ..Fixture::new() };
+    fixture.send_records(40, 0..2);
+    assert_eq!(fixture.poll_batch(45), Some(([0, 1].into(), None)));
+    fixture.start_poll(46, 1, &[4]);
+    assert_eq!(fixture.collector.get_poll().unwrap().unheard, [NodeId(2), NodeId(3)].into());
+}
