@@ -165,6 +165,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         lists_traced_events: arguments.trace_file.is_some(),
         traces_iterations: arguments.trace_iterations.is_some(),
         has_waiting_clients: true,
+        starts_over_radio: true,
         ..SimulationOptions::new(arguments.seed)
     };
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} simulated seconds, {elapsed}")?;
