@@ -42,4 +42,7 @@ Punctual is measured from the shortest of the last 15 round trips, since a jam a
 
 Only the sender's rules follow the verdict. The acknowledgment delays, which both ends must agree on, and the airtime budget keep to the declared radio.
 
+At 20% loss, a critical message over one link now takes 63 to 76 ms on four seeds. It took 233 ms on the first, and takes 82 ms with a truthful profile (`declared_retries_that_do_not_take_place_cost_no_time`).
+In a [replay](link-recovery.md#method) of `mixed` under real retries, 1.2% of 48,000 acknowledgments counted against them, and none of 1,000 devices concluded wrongly. The recoveries of real agents were not timed again.
+
 **Still open.** The protocol's timeouts (`timing.rs`) keep the declared radio's length. A colliding medium without the declared retries is not detected, as before.

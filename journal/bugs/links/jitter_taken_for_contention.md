@@ -11,4 +11,5 @@ The opposite error had the same cause: on loopback under a declared radio, the r
 
 **What it costs.** Bare links on a colliding medium that was declared ideal detect that later. They stay within the limit of `links_deliver_on_a_medium_that_was_declared_ideal`. Jitter together with a lasting loss far above the plan still counts as contention.
 
-**Tests.** `scheduling_jitter_is_contention_only_together_with_unplanned_loss` and `a_link_that_is_faster_than_its_declared_radio_has_no_contention` in `link/tests/contention.rs`. The run on 4,000 real agents was not repeated.
+**Tests.** `scheduling_jitter_is_contention_only_together_with_unplanned_loss` and `a_link_that_is_faster_than_its_declared_radio_has_no_contention` in `link/tests/contention.rs`.
+Frequent stalls had the same effect on a publisher, so `frequent_stalls_do_not_delay_the_newest_value` is no longer a known issue. The run on 4,000 real agents was not repeated.

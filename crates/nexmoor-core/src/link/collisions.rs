@@ -3,6 +3,9 @@
 //! Under MAC retries, two senders that do not hear each other repeat their frames together until both have used every attempt, and any frame
 //! that arrives meanwhile joins them. [`DeviceWindow`] keeps a device from making its own neighbors answer at once, and
 //! [`CollisionBackoff`] separates senders that have collided. See `journal/decisions/hidden-terminals.md`.
+//!
+//! A UDP socket does not show how many frames wait in the MAC's queue, and each of them prolongs a jam. So after a timeout, a link is
+//! **recovering**: it has one frame in flight until its next acknowledgment. See `journal/decisions/link-recovery.md`.
 
 use alloc::vec::Vec;
 
@@ -54,6 +57,8 @@ pub(super) struct CollisionBackoff {
     max_range: Duration,
     /// Until this time, the link only answers the peer's frames.
     pub pause_end: Option<Instant>,
+    /// Whether a frame has timed out since the latest acknowledgment.
+    pub is_recovering: bool,
 }
 
 impl CollisionBackoff {
@@ -62,7 +67,7 @@ impl CollisionBackoff {
         let is_crowded = usize::from(hidden_count) >= super::MAX_UNCROWDED_SENDER_COUNT;
         let max_range =
             if is_crowded { Duration::MAX } else { collision_time * MAX_UNCROWDED_COLLISION_COUNT };
-        Self { hidden_count, contender_count: 0, max_range, pause_end: None }
+        Self { hidden_count, contender_count: 0, max_range, pause_end: None, is_recovering: false }
     }
 
     /// Starts a pause whose mean is [`PAUSE_SHARE`] of `collision_time` for each contender. `fraction` is a uniform sample of [0, 1).
@@ -77,6 +82,7 @@ impl CollisionBackoff {
     /// Shrinks the range of the next pause, more slowly if the other senders are many, since those are still waiting. If the radio
     /// `is_quiet`, most timeouts are lost acknowledgments, and the range is reset.
     pub fn record_ack(&mut self, is_quiet: bool) {
+        self.is_recovering = false;
         self.contender_count *= u8::from(!is_quiet);
         let is_crowded = usize::from(self.hidden_count) >= super::MAX_UNCROWDED_SENDER_COUNT;
         self.contender_count = (u16::from(self.contender_count) * if is_crowded { 9 } else { 7 } / 10) as u8;

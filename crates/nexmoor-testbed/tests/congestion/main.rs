@@ -1,6 +1,7 @@
 //! Congestion control on the ideal, hopping and shared media. Print the table of all workloads with
 //! `cargo test --release -p nexmoor-testbed --test congestion -- --ignored --nocapture`.
 
+mod hop_costs;
 mod mesh;
 mod workloads;
 

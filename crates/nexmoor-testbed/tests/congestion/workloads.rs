@@ -34,7 +34,7 @@ pub struct Outcome {
     pub sent_bytes: u64,
 }
 
-fn find_center(mesh: &LinkMesh) -> usize {
+pub fn find_center(mesh: &LinkMesh) -> usize {
     (0..mesh.distances.len()).min_by_key(|node| mesh.distances[*node].iter().sum::<usize>()).unwrap()
 }
 

@@ -25,6 +25,19 @@ fn a_train_of_frames_gets_one_acknowledgment_and_no_retransmission() {
 }
 
 #[test]
+fn a_link_has_one_frame_in_flight_from_a_timeout_until_an_acknowledgment() {
+    let mut network = Network::connect_nodes(WISUN, 1, &[(0, 1, 0.0)]);
+    set_loss(&mut network, 1.0);
+    (0..4).for_each(|key| network.send_message(0, 0, key, Priority::Critical, &[key as u8; 1000]));
+    network.run_for(Duration::from_secs(1));
+    network.capture = Some(Vec::new());
+    set_loss(&mut network, 0.0);
+    network.run_until_idle();
+    let senders = Vec::from_iter(network.capture.iter().flatten().map(|(sender, _)| *sender));
+    assert_eq!((senders, network.get_messages(1).count()), (std::vec![0, 1, 0, 0, 0, 1], 4));
+}
+
+#[test]
 fn frequent_timeouts_are_an_overload_only_under_mac_retries_and_only_while_they_last() {
     for (radio, expected) in [(WISUN, [true, false]), (Radio { mac_retry_count: 0, ..WISUN }, [false; 2])] {
         let mut network = Network::connect_nodes(radio, 1, &[(0, 1, 0.0)]);

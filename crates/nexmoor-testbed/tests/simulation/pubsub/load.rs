@@ -67,7 +67,7 @@ fn a_neighbor_has_the_newest_value_about_one_round_trip_after_a_stall() {
     }
 }
 
-/// The limit on the longest delay is that of the known issue below.
+/// The limit on the longest delay is that of the test below.
 #[test]
 fn frequent_stalls_delay_only_few_values() {
     for stalled_node in [0, 1] {
@@ -77,10 +77,9 @@ fn frequent_stalls_delay_only_few_values() {
     }
 }
 
-/// The link takes the late acknowledgments for contention in a third of the runs. See `journal/decisions/marginal-tests.md`.
+/// The late acknowledgments are no contention. See `journal/bugs/links/jitter_taken_for_contention.md`.
 #[test]
-#[should_panic(expected = "the newest value took")]
-fn known_issue_frequent_stalls_delay_the_newest_value() {
+fn frequent_stalls_do_not_delay_the_newest_value() {
     for seed in 1..25 {
         let (_, max_delay_s) = measure_stall_delays(0, 0.4, seed);
         assert!(max_delay_s < ROUND_TRIP_S * 2.0, "seed {seed}: the newest value took {max_delay_s} s");
