@@ -10,4 +10,4 @@ A model found it in a trace of [`dusk`](../rounds/K-E2.md), where reconnected de
 
 **Test.** `repetitions_test_the_outdated_reports_of_a_dead_relay`, which failed before. Its scenario ran only in the simulator.
 
-**Cost.** During a partition, repetitions take longer routes to the cut. With several dead links on the cut and a long backoff, the working one is still tested only after minutes.
+**Cost.** During a partition, repetitions take longer routes to the cut. With several dead links on the cut and a long backoff, the working one may still be tested only after minutes. An attempt to show that failed: with eight further dead links, the device is heard within 30 s (`outdated_reports_among_many_dead_links_miss_no_deadline`).

@@ -24,6 +24,8 @@ With delays of 0.2 to 3 s, a round takes at most 7.8 s, against 4.5 s after the 
 
 A first limit grew with the timeouts of `hopping`, so running agents with a delay of 1 s still took 21 s. `a_leader_with_slow_links_is_also_found_where_frames_collide` covers that medium.
 
+That test's delay of 0.3 s lay 20 ms below the limit, so the leader was not named, and the test passed by the luck of its seed: three of five seeds took 19 to 23 s against 10 to 12 s after a death. The margin is now 0.4 s, and seed 1 takes 12.5 s.
+
 ## Cost
 
 One more test of a neighbor whenever its link becomes slow.

@@ -105,6 +105,8 @@ pub(crate) struct Neighbor {
     unstable_end: Option<Instant>,
     /// If its link has failed while it led: until when that failure also names it as degraded.
     lost_leader_end: Option<Instant>,
+    /// Until when an item that it has sent over other links shows that it runs.
+    detour_proof_end: Instant,
     /// Whether it has led a missed cycle.
     is_demoted: bool,
     /// Whether the link's estimate of the round trip, and the latest echo, exceed [`compute_round_trip_limit`]. It is slow if
@@ -291,7 +293,17 @@ impl Neighbors {
 
     /// Records that the link to the leader at `index` has failed. Two such links depose it, before its others have failed.
     pub fn record_lost_leader(&mut self, environment: &Environment, index: usize) {
-        self.0[index].lost_leader_end = Some(environment.now + environment.timing.get_round_timeout());
+        let (neighbor, now) = (&mut self.0[index], environment.now);
+        neighbor.lost_leader_end =
+            (neighbor.detour_proof_end <= now).then(|| now + environment.timing.get_round_timeout());
+    }
+
+    /// Records that `source` has answered a link test. If it is a neighbor, only its link to this device has failed.
+    pub fn record_test_answer(&mut self, environment: &Environment, source: NodeId) {
+        if let Some(neighbor) = self.0.iter_mut().find(|neighbor| neighbor.node == source) {
+            neighbor.detour_proof_end = environment.now + environment.timing.get_local_timeout();
+            neighbor.lost_leader_end = None;
+        }
     }
 
     pub fn set_responsive(&mut self, index: usize, is_responsive: bool) {

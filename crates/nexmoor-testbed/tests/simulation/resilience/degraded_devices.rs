@@ -1,15 +1,17 @@
 //! A leader that keeps failing and returning, or whose links are slow, must cost a round little more than its death.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::wire::Message;
+use nexmoor_core::wire::{Envelope, Item, LinkReport, Message};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{create_scenario, has_binding_answers};
-use crate::schedules::{SETTLE_S, edit_messages, get_total, inject_fault};
+use crate::schedules::{SETTLE_S, edit_messages, edit_messages_if_sent, get_total, inject_fault};
 use crate::support::get_seeds;
 
 const NODE_COUNT: u32 = 24;
@@ -178,4 +180,37 @@ fn two_failed_links_depose_a_leader_whose_other_neighbors_report_nothing() {
         simulation.wait_until(timeout_s, is_bound),
         "the successor has waited for its turn, {timeout_s} s"
     );
+}
+
+#[test]
+fn a_leader_that_answers_the_link_tests_is_not_named_for_two_failed_links() {
+    let is_named = |is_answer_sent: bool| {
+        let mut simulation = super::start_settled_mesh(&super::create_regions());
+        simulation.run_until(super::PERIOD_S - 1.0);
+        let (mesh, proposer) = (simulation.get_mesh().clone(), simulation.find_leader(Role::Proposer));
+        for neighbor in &mesh.get_neighbors(proposer)[..2] {
+            simulation.set_link_quality([proposer, neighbor.node], 1.0, 0.03);
+        }
+        let reports = Arc::new(Mutex::new(BTreeMap::new()));
+        let shared = reports.clone();
+        edit_messages_if_sent(&mut simulation, mesh.get_nodes(), move |message| match message {
+            Message::LinkReport(signed, _) => {
+                let LinkReport { node, version, failed } = signed.content;
+                let mut reports = shared.lock().unwrap();
+                let latest = reports.entry(node).or_insert((version, failed));
+                *latest = (version, failed).max(*latest);
+                true
+            }
+            Message::Routed(Envelope { item: Item::Confirmation(signed), .. }) => {
+                is_answer_sent || signed.content.node != proposer
+            }
+            _ => true,
+        });
+        simulation.run_for(mesh.get_round_timeout().as_secs_f64());
+        reports.lock().unwrap().iter().any(|(node, (_, failed))| {
+            mesh.find_neighbor_index(*node, proposer)
+                .is_some_and(|index| failed >> u16::BITS >> index & 1 == 1)
+        })
+    };
+    assert_eq!([true, false].map(is_named), [false, true]);
 }

@@ -43,15 +43,17 @@ fn a_healthy_mesh_repeats_no_aggregate() {
 }
 
 /// Device 45 reaches the mesh through 43 or 44 and then 42, 41 and 40, or along a chain that ends at the dead device 52.
-/// It learns three failures of the former path from 43, which dies before they end.
-#[test]
-fn repetitions_test_the_outdated_reports_of_a_dead_relay() {
+/// It learns three failures of the former path from 43, which dies before they end. It has `dead_count` further dead neighbors
+/// that lead to the mesh. Returns whether its input counts within `timeout_s` of the end of those failures.
+fn is_heard_despite_outdated_reports(dead_count: u32, timeout_s: f64) -> bool {
     let ring = (0..40).flat_map(|index| [1, 2, 5, 9].map(|step| (index, (index + step) % 40)));
     let paths = [(0, 40), (40, 41), (41, 42), (42, 43), (42, 44), (43, 45), (44, 45), (52, 20)];
     let edges = ring.chain(paths).chain((45..52).map(|index| (index, index + 1)));
-    let mut scenario = crate::support::create_scenario(53, edges)
+    let node_count = 53 + dead_count;
+    let edges = edges.chain((53..node_count).flat_map(|node| [(45, node), (node, node - 40)]));
+    let mut scenario = crate::support::create_scenario(node_count, edges)
         .add_readings(0, |_| vec![1.0])
-        .add_fault(FaultKind::Crash, [52], 30.0, 1e6)
+        .add_fault(FaultKind::Crash, 52..node_count, 30.0, 1e6)
         .add_fault(FaultKind::Crash, [40, 44], 30.0, 200.0)
         .add_fault(FaultKind::Crash, [41], 100.0, 200.0)
         .add_fault(FaultKind::Crash, [43], 170.0, 1e6);
@@ -60,8 +62,19 @@ fn repetitions_test_the_outdated_reports_of_a_dead_relay() {
     simulation.run_until(31.0);
     simulation.submit_input(NodeId(45), &[2.0]).unwrap();
     simulation.run_until(200.0);
-    let has_input = |simulation: &_| crate::schedules::get_total(simulation, NodeId(45)) == Some(54.0);
-    assert!(simulation.wait_until(300.0, has_input), "the connected device stays unheard");
+    let expected = Some(f64::from(node_count) + 1.0);
+    simulation
+        .wait_until(timeout_s, |simulation| crate::schedules::get_total(simulation, NodeId(45)) == expected)
+}
+
+#[test]
+fn repetitions_test_the_outdated_reports_of_a_dead_relay() {
+    assert!(is_heard_despite_outdated_reports(0, 300.0), "the connected device stays unheard");
+}
+
+#[test]
+fn outdated_reports_among_many_dead_links_miss_no_deadline() {
+    assert!(is_heard_despite_outdated_reports(8, crate::schedules::SETTLE_S), "the deadline is missed");
 }
 
 #[test]
