@@ -57,7 +57,8 @@ If every shard waits, the sites' routes are quiet, and the signatures cross them
 On the `ideal` medium no part waits, since no frames collide.
 
 In `mixed` with 1,000 devices (seeds 61002, 61010 and 61012, five cycles), the median device of a round followed the endorsement by 9.3 s instead of 12.0 s. That build had the tags, the voters' order and a first form of the fetches, and no waiting parts.
-A round's outcomes took 0.70 MB instead of 0.92. The timely devices rose from 67 to 89%, but I had chosen those seeds for their late cycles, and two further variants had 79 and 85%. The fetches' own gain was not isolated. `field`, 10,000 devices and the seeds that collapse were not run.
+A round's outcomes took 0.70 MB instead of 0.92. The timely devices rose from 67 to 89%, but I had chosen those seeds for their late cycles, and two further variants had 79 and 85%. The fetches' own gain was not isolated. With the final fetches, the waiting parts and that day's work on the way up, the same seeds had 94%.
+`field`, 10,000 devices and the seeds that collapse were not run.
 
 ## The council
 
@@ -86,6 +87,8 @@ That replaces the 32 time slots by which each device staggered its fetch during 
 
 - **The chain is serial.** Two ballots take 3 to 4 s, the decision 1.5 to 3 s to the site, the site's vote 0.35 s, the signatures 1.5 to 2.5 s to the collecting leader and 1 s to the devices. That is 8 to 9 s in the median region, and the slowest of 64 shards adds one or two collisions of 1.5 s.
 - **Devices cannot take the council's signatures instead of the site's.** A site could sign "this outcome, if that ballot is certified" at once, which saves its vote and its detour, about 1.2 s. But an input would be acknowledged before any site has stored the decision, so an epoch after the council's loss could drop it.
-- **Shards' trees overlap,** since a shortest path may leave its shard. About half of the hops of over 1 s at 4,000 devices are two such trees at one device. A penalty for relays outside the shard is the next thing to try.
+- **Shards' trees overlap,** since a shortest path may leave its shard. About half of the hops of over 1 s at 4,000 devices are two such trees at one device.
+  `experiments/way_down/routes_within_shards.patch` makes a relay outside the shard cost two more hops. The last device then followed the endorsement by 10.5 s instead of 11.9 at 4,000 devices (5 cycles of seeds 61001 and 61003), and by 8.3 instead of 8.7 s at 1,000 (18 cycles of six seeds).
+  From the window's end, that was 23.0 against 23.1 s, and 16.8 against 17.4 s. It is not adopted, since it has had no run with faults and no test. It is the next thing to try.
 - **One ballot instead of two** needs all 16 members, and the farthest is twice as far away as the eleventh.
 - **A collecting leader that dies after its batch costs its shard 7 to 9 s,** and a relay on a site's route 2 s (`valley`, 1,000 devices, seed 61001, one run). The site learns of the death only from its part, and then sends the whole part to the next member. A copy for that member in every round would add a long frame at each leader.
