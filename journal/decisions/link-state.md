@@ -8,22 +8,22 @@
 
 ## What the late cycles showed
 
-For 16 late or nearly late cycles of seeds 61002 to 61005 and 61009 to 61012, each arrival up to 35 s after the window was compared with the shortest path over the links that really worked.
+For 17 late or nearly late cycles of seeds 61002 to 61005 and 61009 to 61012, each arrival up to 35 s after the window was compared with the shortest path over the links that really worked.
 
 | question | answer |
 | --- | --- |
 | Are routes longer than necessary? | Hardly. Records took 0.1 to 0.6 hops more than the shortest working path, of 4 to 6, and shard batches 0.1 to 0.9. The window's polls have taught the leaders their routes by then. |
 | Do the items between leaders wait on dead links? | On 0 to 4 links in a cycle, and on 8 to 10 where a farm died during the round. Most of those failures were seconds old. |
-| Does congestion fail working links? | Rarely: about 4% of the verdicts of four seeds were false. So loop 5 of the repair traffic needs no rule. |
-| What do reports cost? | 10 to 18% of the busiest relays' bytes in a cycle of restarts, and 0.2 to 0.5 MB of the mesh's bytes before the round's end. A boot causes about 25 kB. |
-| Which reports? | 45 to 60% travel back along traffic, 15% complete the evidence of a death, and 20 to 45% are later versions. No kind of item causes over 8% of the first. |
+| Does congestion fail working links? | Rarely: 2 to 3% of the verdicts of four seeds were false. So loop 5 of the repair traffic needs no rule. |
+| What do reports cost? | 10 to 18% of the busiest relays' bytes in a cycle of restarts, and up to 0.5 MB of the mesh's bytes until 25 s after the window, or 1 MB in a collapse. A boot causes about 25 kB. |
+| Which reports? | 40 to 55% travel back along traffic, 15 to 20% complete the evidence of a death, and 20 to 45% are later versions. No kind of item causes over 8% of the first. |
 
 The cycles were late for other reasons:
 
 | cause | example: seed, cycle | what followed |
 | --- | --- | --- |
 | A collecting site had been replaced outside its shard. | 61010, 2 | [fixed](../bugs/rounds/collecting_site_leaves_its_shard.md) |
-| A late root held every summary, and waited 20 to 40 s for announced batches. | 61002, 2; 61011, 4 | fixed in the root's gathering |
+| A late root held every summary, and waited 20 to 40 s for announced batches. | 61002, 2; 61011, 4 | a matter of the root's gathering |
 | The selection of new members waited for several waves of probes. | 11413, 0 and 1 | below |
 | Failures had put a shard or a voter 30 to 60 hops away, behind one bridge. | 61003, 0; 61012, 4 | open. No knowledge shortens those routes. |
 | A partition or the death of the central farm began during the round. | 61003, 5; 61011, 2 | open. An envelope finds the links of a cut one after another, in about 4 s each. |
@@ -46,6 +46,8 @@ The tests are `two_failed_links_depose_a_leader_whose_other_neighbors_report_not
 Together with the [other limits on probes](../bugs/rounds/partition_displaces_the_proposer.md), cycle 0 binds after 214 s instead of never, and cycle 1 has a median of 30 s instead of 250 s. The rules were not measured apart, and this one has no test of its own.
 
 **The failed links are also a bit set,** since each search of the graph tests every link. Its gain in CPU time was not measured.
+
+`mixed` with 250 devices, seeds 61001 to 61012, went from 94.9 to 97.4% on time with these rules and the other changes up to 27fa3062. These rules alone ran only on single seeds.
 
 ## Rejected
 

@@ -7,7 +7,7 @@ When the bridge returned, 150 records crossed it in the next window. They took u
 
 **Fix.** A new member of a collecting site is a device of its shard. While fewer devices of the shard are present than a site has members, the site stays as it is. The selection still depends only on the manifest and on certified failures, so R1 and the collusion bound hold.
 
-**Result.** That cycle has 100% on time, with a median of 27 s instead of 32 s, and 53 absent devices instead of 155. The four cycles flood 1.0 MB of configurations instead of about 3.5 MB.
+**Result.** That cycle has 100% on time, with a median of 27 s instead of 32 s, and 53 absent devices instead of 155. The four cycles flood 1.0 MB of configurations instead of 3.2 MB.
 
 **Test.** `the_collecting_site_of_a_shard_that_is_cut_off_stays_in_that_shard`. To reproduce it, run `make_mixed.py --nodes 1000 --seed 61010 --wisun`, and simulate four cycles with that seed.
 
