@@ -22,3 +22,8 @@ The planner warns of that period. With 30 s, without shards, or without `max_inp
 **Cost.** With `max_input_age`, one clock poll by each device after a step or a restart of its agent.
 
 **Test.** None fails without the fix, since the simulator did not show the lasting stall. The first round after the step can still be over a period late: `known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_inputs`.
+
+## Later
+
+The first test stopped showing its bug on the ideal medium when the round's timing changed. The bug remains: on the hopping medium, six of seven step times drop 2 to 6 running devices, so the test now uses that medium.
+On the ideal one, a step at 305, 321 or 322 s was followed by no binding answer within 30 s. That is not traced.

@@ -85,7 +85,7 @@ fn step_sharded_mesh(medium: Medium, period_s: u64, window_s: u64, step_time_s: 
 #[should_panic(expected = "the binding round has dropped running devices")]
 fn known_issue_the_first_binding_round_after_a_forward_step_drops_some_running_devices() {
     for step_time_s in [319.0, 320.0, 360.0, 420.0] {
-        let (mut simulation, round) = step_sharded_mesh(Medium::Ideal, 300, 20, step_time_s);
+        let (mut simulation, round) = step_sharded_mesh(Medium::Hopping, 300, 20, step_time_s);
         simulation.run_for(30.0);
         let answer = &simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0];
         assert!(answer.round > round);

@@ -11,7 +11,7 @@ use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Role, Simulation, SimulationOptions, WARM_UP_S};
 
 use super::{generate_with, has_binding_answers};
-use crate::schedules::{SETTLE_S, inject_fault, observe_items};
+use crate::schedules::{SETTLE_S, clear_edits, drop_items, inject_fault, observe_items};
 
 const NODE_COUNT: usize = 160;
 const PERIOD_S: f64 = 300.0;
@@ -87,4 +87,25 @@ fn the_forecasts_reach_the_successor_of_a_dead_proposer() {
     let items = record_binding_round(&mut simulation, 0);
     assert!(count_requests(&items, |body| matches!(body, RequestBody::Guess { .. })) > 0);
     assert!(!items.iter().any(|item| matches!(item, Item::Aggregate(_))));
+}
+
+#[test]
+fn only_the_first_cycle_waits_past_the_usual_cutoff_for_the_last_batch_of_a_shard() {
+    for (cycle, expects_absent) in [(0, false), (1, true)] {
+        let mut simulation = Simulation::new(&create_scenario(2), 1).unwrap();
+        let (shard, window_end_s) =
+            (simulation.get_mesh().get_shards()[0], f64::from(cycle) * PERIOD_S + WINDOW_S);
+        let mesh = simulation.get_mesh().clone();
+        simulation.run_until(window_end_s);
+        drop_items(
+            &mut simulation,
+            move |item| matches!(item, Item::ShardBatch { batch, .. } if batch.header.shard == shard),
+        );
+        simulation.run_until(window_end_s + 10.0);
+        clear_edits(&mut simulation);
+        let node = *mesh.get_zone_nodes(mesh.get_shards()[mesh.get_shards().len() - 1]).last().unwrap();
+        assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, node)));
+        let absent = &simulation.get_agent(node).unwrap().get_binding_answers()[0].absent;
+        assert_eq!(!absent.is_empty(), expects_absent, "cycle {cycle}: {absent:?}");
+    }
 }
