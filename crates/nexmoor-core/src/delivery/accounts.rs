@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::report::{GRANT_ID, MAX_MISSED_COUNT, MAX_REPORT_ENTRY_COUNT};
-use super::{ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, Sequences, format1};
+use super::{ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, SEQUENCES_PER_CYCLE, Sequences, format1};
 use crate::Round;
 
 /// The latest claims that are remembered to recognize a client's retries, and as many deliveries of outage water.
@@ -150,6 +150,13 @@ impl From<format1::Accounts> for Accounts {
                 ..Receipt::default()
             });
         }
+        for entry in accounts.iter().flat_map(format1::Account::list_replicated_entries) {
+            if let Event::Delivered { id, .. } = entry.event
+                && let Some(receipt) = converted.find_receipt(id)
+            {
+                converted.insert_receipt(Receipt { is_replicated: true, ..receipt });
+            }
+        }
         accounts.retain(format1::Account::has_backlog);
         Self { format1_accounts: accounts, ..converted }
     }
@@ -210,6 +217,21 @@ impl Accounts {
     pub(super) fn has_unreplicated_delivery(&self) -> bool {
         self.has_backlog()
             && self.receipts.iter().any(|receipt| receipt.delivered.is_some() && !receipt.is_replicated)
+    }
+
+    /// Returns whether this disk remembers a delivery that a client has reported.
+    pub(super) fn has_delivery(&self) -> bool {
+        self.receipts.iter().any(|receipt| receipt.delivered.is_some())
+    }
+
+    /// Returns the sequence number after which a cut-off device has the deliveries that the mesh most likely lacks: the
+    /// unreplicated ones, or without any, those from the cycle before its latest grant on.
+    pub(super) fn find_backlog_start(&self) -> u64 {
+        if self.has_unreplicated_delivery() {
+            return self.replicated_sequence;
+        }
+        let cycle = self.latest_claim.map_or(0, |claim| claim.cycle.saturating_sub(1));
+        cycle.saturating_mul(SEQUENCES_PER_CYCLE).saturating_sub(1).min(self.replicated_sequence)
     }
 
     pub(super) fn has_format1_backlog(&self) -> bool {

@@ -167,6 +167,11 @@ pub(crate) struct CycleView {
 }
 
 impl CycleView {
+    /// Returns whether the cycle's binding round has reached this device.
+    pub(super) fn has_binding_round(&self) -> bool {
+        self.allocation.is_some() || self.is_unallocated
+    }
+
     fn build_entry(&self, event: Event) -> Entry {
         let Self { cycle, bounds_ms: [start_ms, end_ms], manifest_version, .. } = *self;
         Entry { cycle, start_ms, end_ms, manifest_version, event }

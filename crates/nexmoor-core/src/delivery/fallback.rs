@@ -1,9 +1,11 @@
 //! Takes the reports of a device that was retired while it was cut off to a former neighbor, which has no link to it anymore.
 //!
-//! No such device knows of its retirement. So any device whose deliveries get no acknowledgment sends them outside the links,
-//! as **report frames**, which get no reply. Only a neighbor whose manifest lacks the sender reads them.
+//! No such device knows of its retirement. So any device that gets no acknowledgment of its deliveries, or no binding round,
+//! sends them outside the links, as **report frames**, which get no reply. Only a neighbor whose manifest lacks the sender reads
+//! them.
 //!
-//! Invariant: a device sends at most one chunk in a period, and only while a confirmed delivery has no second copy.
+//! Invariant: a device sends at most one chunk in a period, and only while a confirmed delivery may have no copy on a device
+//! that a recorder can reach.
 
 use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, VecDeque};
@@ -30,7 +32,7 @@ const HEADER_BYTES: usize = 20;
 const TAG_BYTES: usize = 16;
 /// A message has an entry for each of this many bytes in a frame, so that a small radio needs few frames for it.
 const FRAME_BYTES_PER_ENTRY: usize = 32;
-/// The periods without an acknowledgment after which a device sends its first message.
+/// The periods without an acknowledgment, or without a binding round, after which a device sends its first message.
 const STALL_PERIOD_COUNT: u32 = 2;
 /// The most incomplete messages, and the most complete ones whose repetitions are recognized.
 const MAX_PARTIAL_COUNT: usize = 16;
@@ -101,7 +103,7 @@ impl ReportFrames {
         let (environment, accounts) = (&runtime.environment, &runtime.get_device_state().accounts);
         let (manifest, cursor_index) = (environment.mesh.get_manifest(), self.message_count % 2);
         self.message_count += 1;
-        let start = if cursor_index == 0 { accounts.get_replicated_sequence() } else { 0 };
+        let start = if cursor_index == 0 { accounts.find_backlog_start() } else { 0 };
         let frame_bytes = usize::from(manifest.radio.max_frame_bytes).min(CHUNK_BYTES);
         let sign_reports = |sequence| {
             archive.history.sign_reports(environment, accounts, sequence, frame_bytes / FRAME_BYTES_PER_ENTRY)
@@ -134,13 +136,16 @@ impl ReportFrames {
         (deliveries, archive): (&Deliveries, &Archive),
         list_silent_neighbors: impl FnOnce() -> Vec<NodeId>,
     ) {
-        if !runtime.get_device_state().accounts.has_unreplicated_delivery() {
+        // A replica that is cut off with this device may be retired with it, so its acknowledgments do not count.
+        let is_cut_off = !deliveries.has_recent_round(runtime.environment.get_cycle_position().cycle);
+        let accounts = &runtime.get_device_state().accounts;
+        if !(accounts.has_unreplicated_delivery() || (is_cut_off && accounts.has_delivery())) {
             self.schedule = None;
             return self.unsent_frames.clear();
         }
         let (now, period) = (runtime.environment.now, runtime.environment.mesh.get_policy().period);
         let sequence = deliveries.replication.announced_sequence;
-        self.schedule.take_if(|(known, _)| *known != sequence);
+        self.schedule.take_if(|(known, _)| *known != sequence && !is_cut_off);
         let (_, message_time) = *self.schedule.get_or_insert((sequence, now + period * STALL_PERIOD_COUNT));
         let due_time = if self.unsent_frames.is_empty() { message_time } else { self.next_frame_time };
         // An entry that this disk may lose could be recorded again with another volume.

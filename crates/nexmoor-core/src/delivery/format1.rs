@@ -121,6 +121,11 @@ impl Account {
         })
     }
 
+    /// Returns the entries that the replicas hold.
+    pub fn list_replicated_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().take(self.replicated_end.saturating_sub(self.first_index) as usize)
+    }
+
     /// Returns whether the replicas lack some entries.
     pub fn has_backlog(&self) -> bool {
         (self.replicated_end.saturating_sub(self.first_index) as usize) < self.entries.len()

@@ -59,6 +59,8 @@ pub(crate) struct Deliveries {
     claims: Claims,
     replication: Replication,
     unchecked_dates: UncheckedDates,
+    /// The latest cycle whose binding round has reached this device under this manifest.
+    bound_cycle: Option<u64>,
     /// The store's revision that holds every claim and report. It is `None` at first, since the state that an agent starts
     /// from may not be durable.
     revision: Option<u64>,
@@ -91,6 +93,9 @@ impl Deliveries {
         view: &CycleView,
         schedule: (&Policy, Duration),
     ) -> bool {
+        if view.has_binding_round() {
+            self.bound_cycle = Some(view.cycle);
+        }
         let accounts = store.modify_accounts();
         let has_changed = self.claims.observe_cycle(accounts, view);
         let is_redated = self.unchecked_dates.correct_dates(accounts, self.claims.boot, view, schedule);
@@ -100,6 +105,11 @@ impl Deliveries {
             store.request_revision();
         }
         has_changed || is_redated
+    }
+
+    /// Returns whether the binding round of `cycle`, or of the cycle before it, has reached this device.
+    fn has_recent_round(&self, cycle: u64) -> bool {
+        self.bound_cycle.is_some_and(|bound_cycle| bound_cycle.abs_diff(cycle) <= 1)
     }
 
     /// Sets this device's capacity from the result of [`read_maximums`].
@@ -199,7 +209,7 @@ impl Deliveries {
         if let (true, None, DeliveryTime::Age(age)) = (is_new, delivery.granted, time)
             && let Some(last) = store.get_state().device.accounts.list_entries(0).last()
         {
-            self.unchecked_dates.insert_delivery(last.entry, now, age);
+            self.unchecked_dates.insert_delivery(last.entry, (now, age), policy.period);
         }
         self.poll_durability(store, is_new, delivery, ReportError::WriteFailed)
     }

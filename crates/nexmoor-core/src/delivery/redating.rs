@@ -1,6 +1,6 @@
 //! Moves outage water to its true time if the clock was wrong while the device was cut off.
 //!
-//! Invariant: an entry is never changed, since another device may hold it. A pair of new entries replaces it, once.
+//! Invariant: an entry is never changed, since another device may hold it. A pair of new entries replaces it, at most twice.
 
 use alloc::collections::VecDeque;
 
@@ -13,17 +13,68 @@ use crate::time::Duration;
 /// The most deliveries that are remembered: a week of five-minute cycles.
 const MAX_DELIVERY_COUNT: usize = 2016;
 
-/// The outage water that this boot has dated since it last had a binding round.
+/// A monotonic time, and the mesh time that a binding round has confirmed for it.
+type TimeReference = (Instant, Duration);
+
+/// Returns the mesh time at `time` by `reference` and the monotonic clock.
+fn compute_mesh_time((reference_time, mesh_time): TimeReference, time: Instant) -> Duration {
+    (mesh_time + (time - reference_time)).saturating_sub(reference_time - time)
+}
+
+#[derive(Clone, Copy)]
+struct DatedDelivery {
+    /// The entry that bills it.
+    entry: Entry,
+    /// The monotonic time of its report, and its age then.
+    report_time: Instant,
+    age: Duration,
+    /// The Unix time in its first entry.
+    original_ms: u64,
+}
+
+impl DatedDelivery {
+    /// Returns the Unix time of the delivery by `reference`.
+    fn compute_time(&self, reference: TimeReference) -> Duration {
+        compute_mesh_time(reference, self.report_time).saturating_sub(self.age)
+    }
+
+    /// Returns whether `reference` dates it within `period` of `time_ms`.
+    fn matches_time(&self, time_ms: u64, reference: TimeReference, period: Duration) -> bool {
+        self.compute_time(reference).abs_diff(Duration::from_millis(time_ms)) <= period
+    }
+}
+
+/// The outage water of this boot whose date may change.
 #[derive(Default)]
 pub(super) struct UncheckedDates {
-    /// Each entry with the monotonic time of its report, and its age then.
-    deliveries: VecDeque<(Entry, Instant, Duration)>,
+    /// Of the latest binding round.
+    reference: Option<TimeReference>,
+    /// Those that the next binding round dates, newest first.
+    deliveries: VecDeque<DatedDelivery>,
+    /// Those that a binding round has moved. Its own time may have been the wrong one.
+    moved_deliveries: VecDeque<DatedDelivery>,
 }
 
 impl UncheckedDates {
-    pub fn insert_delivery(&mut self, entry: Entry, now: Instant, age: Duration) {
-        self.deliveries.push_front((entry, now, age));
-        self.deliveries.truncate(MAX_DELIVERY_COUNT);
+    /// Remembers `entry`, unless the latest binding round already confirms its date within `period`.
+    pub fn insert_delivery(&mut self, entry: Entry, (now, age): (Instant, Duration), period: Duration) {
+        let delivery = DatedDelivery { entry, report_time: now, age, original_ms: entry.start_ms };
+        if !self.reference.is_some_and(|reference| delivery.matches_time(entry.start_ms, reference, period)) {
+            self.deliveries.push_front(delivery);
+            self.deliveries.truncate(MAX_DELIVERY_COUNT);
+        }
+    }
+
+    /// Stores `reference`. If the mesh time has stepped so that it confirms an original date, that delivery is dated again.
+    fn update_reference(&mut self, reference @ (now, mesh_time): TimeReference, period: Duration) {
+        let previous = self.reference.replace(reference);
+        if previous.is_some_and(|previous| compute_mesh_time(previous, now).abs_diff(mesh_time) > period) {
+            self.moved_deliveries.retain(|delivery| {
+                let is_confirmed = delivery.matches_time(delivery.original_ms, reference, period);
+                self.deliveries.extend(is_confirmed.then_some(*delivery));
+                !is_confirmed
+            });
+        }
     }
 
     /// Dates the deliveries anew by the monotonic clock, once the binding round of `view` has confirmed the mesh time. Returns
@@ -35,24 +86,32 @@ impl UncheckedDates {
         view: &CycleView,
         (policy, mesh_time): (&Policy, Duration),
     ) -> bool {
-        let ([now, _], mut has_changed) = (view.times, false);
-        while (view.allocation.is_some() || view.is_unallocated)
-            && let Some(&(entry, report_time, age)) = self.deliveries.back()
+        if !view.has_binding_round() {
+            return false;
+        }
+        let (reference, mut has_changed) = ((view.times[0], mesh_time), false);
+        self.update_reference(reference, policy.period);
+        while let Some(&delivery @ DatedDelivery { entry, original_ms, .. }) = self.deliveries.back()
             && let Event::Delivered { id, .. } = entry.event
             && accounts.has_room()
         {
             self.deliveries.pop_back();
-            let time_ms =
-                mesh_time.saturating_sub((now - report_time).saturating_add(age)).as_millis() as u64;
-            let time = Duration::from_millis(time_ms);
-            if time.abs_diff(Duration::from_millis(entry.start_ms)) <= policy.period || time.is_zero() {
+            let mut time_ms = delivery.compute_time(reference).as_millis() as u64;
+            if time_ms == 0 || delivery.matches_time(entry.start_ms, reference, policy.period) {
                 continue;
             }
-            let cycle = policy.locate_cycle(time).0;
+            // The first `Redated` entry cancels every entry with this id at `original_ms`.
+            time_ms += u64::from(time_ms == original_ms);
+            let cycle = policy.locate_cycle(Duration::from_millis(time_ms)).0;
+            let moved_entry = Entry { cycle, start_ms: time_ms, end_ms: time_ms, ..entry };
             accounts.append_entry(boot, Entry { event: Event::Redated { id }, ..entry });
-            accounts.append_entry(boot, Entry { cycle, start_ms: time_ms, end_ms: time_ms, ..entry });
+            accounts.append_entry(boot, moved_entry);
             if let Some(receipt) = accounts.find_receipt(id) {
                 accounts.insert_receipt(Receipt { cycle, time_ms: Some(time_ms), ..receipt });
+            }
+            if entry.start_ms == original_ms {
+                self.moved_deliveries.push_front(DatedDelivery { entry: moved_entry, ..delivery });
+                self.moved_deliveries.truncate(MAX_DELIVERY_COUNT);
             }
             has_changed = true;
         }

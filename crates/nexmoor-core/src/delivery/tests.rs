@@ -317,6 +317,22 @@ fn the_latest_32_claims_are_remembered_among_any_other_entries_and_an_older_one_
 }
 
 #[test]
+fn a_converted_receipt_is_replicated_if_the_replicas_hold_its_delivery() {
+    let entries = [1, 2]
+        .map(|byte| format1::Entry { cycle: 7, event: Event::Delivered { id: [byte; 8], volume: 1.0 } });
+    let account = format1::Account {
+        boot: [0; 6],
+        first_cycle: 7,
+        first_index: 3,
+        previous_total: 0.0,
+        entries: entries.into(),
+        replicated_end: 4,
+    };
+    let accounts = Accounts::from(format1::Accounts { accounts: Vec::from([account]), ..Default::default() });
+    assert_eq!([1, 2].map(|byte| accounts.find_receipt([byte; 8]).unwrap().is_replicated), [true, false]);
+}
+
+#[test]
 fn converted_accounts_send_their_former_reports_and_close_their_open_claim() {
     let format1::Report { boot, first_cycle, first_index, previous_total, entries, .. } =
         create_format1_report().report;

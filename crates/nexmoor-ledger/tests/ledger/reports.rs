@@ -380,6 +380,34 @@ fn outage_water_under_a_wrong_clock_is_billed_in_its_true_cycle_and_blocks_no_la
     }
 }
 
+/// The valve has a right clock, and reports outage water in cycles 1 and 2, while the other devices are off. They return at
+/// 200 s with clocks that are wrong until 500 s. The valve restarts before its reports, or while the mesh time is wrong.
+#[test]
+fn outage_water_under_a_right_clock_keeps_its_cycle_although_the_mesh_returns_with_wrong_clocks() {
+    for (offset_s, restart_s) in [(86_400.0, 70.0), (-86_400.0, 70.0), (86_400.0, 450.0), (-86_400.0, 450.0)]
+    {
+        let scenario = build_short_scenario(9, 20, 60.0)
+            .add_fault(FaultKind::Crash, 0..8, 40.0, 200.0)
+            .add_fault(FaultKind::ClockJump { offset_s }, 0..8, 100.0, 500.0)
+            .add_fault(FaultKind::Crash, [VALVE.0], restart_s, restart_s + 1.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        deliver_water(&mut simulation, VALVE, 20.0, Some(2.0));
+        record_until(&mut simulation, &mut file.create_recorder(), 39.0);
+        for (time_s, volume) in [(100.0, 0.5), (160.0, 0.25)] {
+            simulation.run_until(time_s);
+            simulation.report_delivery(VALVE, &time_s.to_string(), volume, NOW).unwrap().unwrap();
+        }
+        simulation.run_until(700.0);
+        record_until(&mut simulation, &mut file.create_recorder(), 1100.0);
+        let volumes = [1, 2].map(|index| {
+            let devices = file.open_ledger().read_unrecorded_cycle(simulation.get_first_cycle() + index);
+            devices.unwrap().iter().map(|device| device.volumes.delivered).sum::<f64>()
+        });
+        let total = sum_volumes(&file).delivered;
+        assert_eq!((volumes, total), ([0.5, 0.25], 2.75), "offset_s = {offset_s}, restart_s = {restart_s}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the water is misdated")]
 fn known_issue_outage_water_under_a_wrong_clock_stays_misdated_after_a_restart() {
@@ -457,6 +485,37 @@ fn bill_retired_valve(scenario: &Scenario, outage_count: usize, end_s: f64) -> f
 #[test]
 fn a_device_that_is_retired_while_it_is_cut_off_is_billed_once_a_former_neighbor_hears_it() {
     assert_eq!(bill_retired_valve(&build_short_scenario(9, 10, 60.0), 0, 599.0), 1.5);
+}
+
+/// Devices 7 and 8 are cut off together until 300 s, so each is the other's only replica. Both are retired meanwhile.
+#[test]
+fn retired_devices_that_have_acknowledged_each_others_reports_are_billed() {
+    let (scenario, pair) = (build_short_scenario(9, 20, 60.0), [NodeId(7), VALVE]);
+    for continues_delivering in [false, true] {
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        record_interval(&mut simulation, &file, 0.0, 30.0);
+        let sides = vec![pair.to_vec(), (0..7).map(NodeId).collect()];
+        let partition = FaultKind::Partition { sides, one_way: false };
+        simulation.inject_fault(&Fault::new(partition, [], 30.0, 300.0)).unwrap();
+        pair.iter().for_each(|node| _ = deliver_water(&mut simulation, *node, 30.0, Some(1.5)));
+        let mut deployment = scenario.deployment.clone();
+        deployment.devices.truncate(7);
+        deployment.links.retain(|link| !link.nodes.iter().any(|node| pair.contains(node)));
+        deployment.workflow.stages.truncate(2);
+        simulation.plan_update(&deployment, &[]).unwrap();
+        simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+        // A report in each cycle gets an acknowledgment in each cycle.
+        for index in (1..18).filter(|_| continues_delivering) {
+            simulation.run_until(60.0 * f64::from(index) + 45.0);
+            for node in pair {
+                simulation.report_delivery(node, &index.to_string(), 0.0, NOW).unwrap().unwrap();
+            }
+        }
+        record_interval(&mut simulation, &file, 1070.0, 1139.0);
+        let receipts = pair.map(|node| simulation.get_agent(node).unwrap().is_delivery_replicated("1"));
+        assert_eq!(receipts, [continues_delivering; 2]);
+        assert_eq!(sum_volumes(&file).delivered, 3.0, "continues_delivering = {continues_delivering}");
+    }
 }
 
 #[test]
