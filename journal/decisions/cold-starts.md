@@ -38,6 +38,7 @@ A member accepts it only within a period of its own clock, so that takes a secon
 
 A region [closes its batch](../../docs/internals/failures.md#cutoffs) about 8 s after the window. In the first cycle of 4,000 devices, 4 to 14 records arrived 1 to 3 s after that on seeds 61002 and 61004, and the second round for them ended at 53 to 63 s.
 Those devices have no earlier input, so the binding round gives them no water. Until a cycle is bound, a region that is not degraded therefore waits twice as long. This is a special case of the first cycle, and the attempt to remove its cause [failed](#what-failed).
+On a build with that rule and other changes of the round, those two seeds took 34.3 and 35.8 s in one round. Seed 61001 still lacked one device, and its second round ended at 48.6 s; that is not traced.
 
 ## Results
 
@@ -80,6 +81,6 @@ At 4,000 devices, seeds 61001 and 61004 took 32.8 and 62.8 s with the rule, and 
 
 - **Bytes.** A first table has 7 kB for each region, against 1.3 kB of changes in a warm cycle, and half of it is random boot ids. It has to cross the storing leader three times and up to 16 hops at about 1 kB/s, and 45% of it arrives only after the window.
 - **Faults that begin with the first cycle.** No earlier round has listed the dead devices or replaced the dead members. With the launcher's start, the first cycles of `mixed` 61002 and 61005 had 87% and 69% of the devices on time, against 100% and 98% with the early one.
-- **A recovery is often still two or three rounds.** `storm` at 1,000 devices, seed 61001, bound its second cycle with 264 devices absent, and settled 94 s after the faults. That was 60 s before the regions had cutoffs, which favor the devices that are on time.
-- **The busiest radio** sends 240 to 330 kB in the first cycle of 4,000 devices. A third of its messages are the first tables of the spare members, after the round.
+- **A recovery is often still two or three rounds.** `storm` at 1,000 devices, seed 61001, bound its second cycle with 264 devices absent, and settled 94 s after the faults. It took 60 s before the regions had cutoffs, which are the suspect. `brownout` took 53 s in two rounds, against 57 s.
+- **The busiest radio** sends 240 to 350 kB in the first cycle of 4,000 devices. A third of its messages are the first tables of the spare members, after the round.
 - **A flood of a configuration** still takes 7.4 MB at 4,000 devices, or two copies of 900 B for each device, outside the window. A notice and a request cost about as much airtime as the second copy, so pulling it would gain nothing.
