@@ -44,6 +44,11 @@ pub(crate) fn end_probation(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
+/// Returns whether the link in `directory` points at release `id`.
+pub(crate) fn is_current(directory: &Path, id: ReleaseId) -> bool {
+    fs::read_link(directory.join(CURRENT_NAME)).is_ok_and(|path| path.ends_with(id.to_string()))
+}
+
 /// Durably points the link in `directory` at release `id`.
 pub(crate) fn write_current_link(directory: &Path, id: ReleaseId) -> io::Result<()> {
     let link = tempfile::Builder::new().make_in(directory, |link| symlink(id.to_string(), link))?;

@@ -254,7 +254,16 @@ impl Store {
             .filter(|release| Some(release.id) < self.running && release.metadata.is_decided());
         let previous =
             earlier.map(|release| release.id).max().filter(|_| self.find_unproven_release().is_some());
-        let retained = [previous, self.running, decided, staged];
+        let mut retained = vec![previous, self.running, decided, staged];
+        // `current` names a release that was passed over. Without a target, the next start would run the installed executable.
+        let is_superseded_current = |release: &&StoredRelease| {
+            !retained.contains(&Some(release.id)) && launch::is_current(&self.directory, release.id)
+        };
+        if let Some((current, running)) = self.releases.iter().find(is_superseded_current).zip(self.running)
+            && launch::write_current_link(&self.directory, running).is_err()
+        {
+            retained.push(Some(current.id));
+        }
         self.remove_releases(|release| !retained.contains(&Some(release.id)));
     }
 

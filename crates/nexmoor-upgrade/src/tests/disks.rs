@@ -95,3 +95,25 @@ fn the_previous_executable_fetches_the_correction_of_a_release_that_exits_at_its
         }
     }
 }
+
+#[test]
+fn a_restart_between_the_decision_of_a_correction_and_its_switch_runs_the_previous_release() {
+    let mut mesh = TestMesh::new(5, WISUN);
+    let previous = mesh.upgrade_devices(1);
+    mesh.stage_release(&sign_release(2).1).unwrap();
+    mesh.run_for(8 * PERIOD);
+    mesh.activate_release();
+    mesh.run_for(3 * PERIOD);
+    for node in 0..5 {
+        (0..MAX_START_COUNT).for_each(|_| mesh.start_device(node));
+    }
+    // Device 4 cannot fetch the correction yet.
+    mesh.devices[4].free_byte_count.store(0, Ordering::Relaxed);
+    let id = mesh.stage_release(&sign_release(3).1).unwrap();
+    mesh.run_for(8 * PERIOD);
+    mesh.activate_release();
+    mesh.run_for(3 * PERIOD);
+    assert_eq!(mesh.get_status(4).decided.unwrap().id, id);
+    mesh.start_device(4);
+    assert_eq!(mesh.get_status(4).running, Some(previous));
+}
