@@ -347,6 +347,29 @@ fn the_report_names_each_set_option_that_a_plan_omits() {
 }
 
 #[test]
+fn a_set_option_that_is_valid_only_with_another_is_not_reverted_in_silence() {
+    let project = Project::with_allotment();
+    project.assert_planned("--set period=20m --set input_window=6m", "Wrote mesh");
+    project.assert_planned("", "the previous plan had --set input_window=6m");
+}
+
+#[test]
+fn a_set_option_needs_no_consent_once_it_is_in_the_files_after_a_plan_without_it() {
+    let project = Project::with_allotment();
+    project.assert_planned("--set max_input_age=5h", "Wrote mesh");
+    let running = project.read_manifest();
+    for (setting, is_accepted) in
+        [("", false), ("max_input_age = '4h'", false), ("max_input_age = '5h'", true)]
+    {
+        project.write_file("workflow.toml", &format!("{STAGES}[overrides]\n{setting}"));
+        project.assert_planned("", "Wrote mesh");
+        let planned = project.read_manifest();
+        let result = planned.check_consent(&running, planned.list_omitted_overrides(&running));
+        assert_eq!(result.is_ok(), is_accepted, "{setting}");
+    }
+}
+
+#[test]
 fn a_suspension_follows_a_name_through_plans_that_never_ran_or_its_end_is_a_loss() {
     let project = Project::with_allotment();
     project.assert_planned("--base-port 47000", "Wrote mesh");

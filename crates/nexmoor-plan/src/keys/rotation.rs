@@ -180,6 +180,9 @@ fn check_losses(
             losses.push(Loss { name: name.clone(), cause });
         }
     }
+    // `plan` records the consent for an option that has moved to the input files, so any plan since `running` counts.
+    let reverted = manifest.check_consent(running, manifest.list_omitted_overrides(running)).err();
+    losses.extend(reverted.into_iter().flat_map(|error| error.losses));
     let Err(error) = manifest.check_consent(previous, losses) else { return Ok(()) };
     let remedy = match is_ancestor {
         true => format!(

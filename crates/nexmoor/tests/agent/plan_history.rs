@@ -338,6 +338,13 @@ async fn a_plan_that_reverts_a_set_option_of_the_running_one_needs_consent() {
     mesh.run_checked("plan . --out plan", 0, "the previous plan had --set max_input_age=5h");
     let command = format!("update-manifest plan --agent {}", agents[0].address);
     mesh.run_checked(&command, 1, "with --accept-loss max_input_age. If");
+    run_at_agent(
+        &mesh,
+        &agents[0],
+        "rotate-key operator plan",
+        1,
+        "with --accept-loss max_input_age. The rotation",
+    );
     mesh.run_checked("plan . --out plan --accept-loss max_input_age", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 5).await;
 }

@@ -1,5 +1,6 @@
 //! The options of every command that reads a deployment or a scenario.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use nexmoor_core::Manifest;
@@ -48,13 +49,13 @@ impl InputArguments {
         Ok((deployment, derived_file, reader.list_notes()))
     }
 
-    /// Returns the keys of the `--set` options of `running` that these options lack, and that would change nothing, as after
-    /// a move to workflow.toml. An option that the files no longer allow counts too.
+    /// Returns the keys of those of the earlier `--set` options in `omitted` that these options lack, and that would change
+    /// nothing, as after a move to workflow.toml or the removal of their stage.
     pub fn list_redundant_overrides(
         &self,
         directory: &Path,
         previous: &Manifest,
-        running: &Manifest,
+        mut omitted: BTreeMap<String, String>,
     ) -> Vec<String> {
         let read_settings = |added: Option<(String, String)>| {
             let (overrides, reader) = (
@@ -66,12 +67,14 @@ impl InputArguments {
             let radio = deployment.radio_settings.build_planned_radio(Some(previous.radio));
             Some((deployment.workflow, deployment.layout, radio, deployment.aggregates_signatures))
         };
-        let mut omitted = running.lineage.ancestry.overrides.clone();
         omitted.retain(|key, _| self.overrides.iter().all(|(other, _)| other != key));
-        let own_settings = (!omitted.is_empty()).then(|| read_settings(None)).flatten();
+        let Some(own_settings) = (!omitted.is_empty()).then(|| read_settings(None)).flatten() else {
+            return Vec::new();
+        };
+        let is_stage_removed = |name: &str| own_settings.0.stages.iter().all(|stage| stage.name != name);
         omitted.retain(|key, value| {
-            read_settings(Some((key.clone(), value.clone())))
-                .is_none_or(|settings| own_settings == Some(settings))
+            key.split_once('.').is_some_and(|(name, _)| is_stage_removed(name))
+                || read_settings(Some((key.clone(), value.clone()))).as_ref() == Some(&own_settings)
         });
         omitted.into_keys().collect()
     }

@@ -2,13 +2,14 @@
 
 mod changes;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::DeviceName;
+use nexmoor_core::Manifest;
 use nexmoor_core::manifest::Device;
 use nexmoor_plan::{
     AllotmentReport, DerivedFile, DeviceSpec, KeySource, NewEpoch, Report, ScheduleChange, build_plan,
@@ -21,6 +22,9 @@ use super::input_files::InputArguments;
 use super::plan_directory::PlanDirectory;
 use super::spinner::start_spinner;
 use super::{Context, Outcome};
+
+/// The archived plans whose `--set` options the mesh may still run. An earlier one needs `--running-version`.
+const RECENT_PLAN_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
@@ -155,6 +159,22 @@ fn fill_addresses(
     Ok(())
 }
 
+/// Returns the `--set` options of `previous`, and the latest value of each that a recent plan has omitted without consent.
+/// The mesh has refused such a plan, and still runs that option.
+fn list_recent_overrides(output: &PlanDirectory, previous: &Manifest) -> BTreeMap<String, String> {
+    let versions = output.list_archived_versions();
+    let recent_versions = &versions[versions.len().saturating_sub(RECENT_PLAN_COUNT)..];
+    let mut overrides = BTreeMap::new();
+    for earlier in recent_versions.iter().filter_map(|version| output.read_version(previous, *version).ok()) {
+        if let Err(error) = previous.check_consent(&earlier, previous.list_omitted_overrides(&earlier)) {
+            let mut options = earlier.lineage.ancestry.overrides;
+            overrides.extend(error.losses.iter().filter_map(|loss| options.remove_entry(&loss.name)));
+        }
+    }
+    overrides.extend(previous.lineage.ancestry.overrides.clone());
+    overrides
+}
+
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let Arguments {
         input_directory,
@@ -195,12 +215,15 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let running = (output.as_ref().zip(previous).zip(arguments.running_version))
         .map(|((output, (_, previous)), version)| output.read_version(previous, version));
     deployment.running_manifest = running.transpose()?;
-    if let Some((_, previous)) = previous {
-        let running = deployment.running_manifest.as_ref().unwrap_or(previous);
+    if let Some((output, (_, previous))) = output.as_ref().zip(previous) {
+        let overrides = match &deployment.running_manifest {
+            Some(running) => running.lineage.ancestry.overrides.clone(),
+            None => list_recent_overrides(output, previous),
+        };
         deployment.accepted_losses.extend(input.list_redundant_overrides(
             &input_directory,
             previous,
-            running,
+            overrides,
         ));
     }
     deployment.schedule_change = ScheduleChange {
