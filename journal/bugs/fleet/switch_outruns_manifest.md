@@ -13,4 +13,6 @@ Near the limit of background data, chunks travel as normal data while the budget
 
 **Test.** `a_switch_waits_for_a_transfer_that_the_airtime_budget_slows` and `a_corrupt_device_postpones_a_switch_by_at_most_15_minutes`.
 
-**Still open.** With 60 kB at that duty cycle, the devices switch over 48 s, probably because the floods wait for the budget too (`known_issue_a_transfer_that_empties_the_airtime_budget_spreads_the_switch`).
+**A second cause.** With 60 kB at that duty cycle, the devices still switched over 48 s, and after other changes of the timing so did those of the first test. The guess was that the floods wait for the budget too. Letting them precede the chunks changed nothing, and a trace showed every serial on time.
+The budget stalled the last chunks for 36 s. Each downloading device took that for an outage of the holder, and restarted its activation delay. The holder downloads nothing, so it switched alone, two intervals after the last serial.
+Now a stall that serials have covered restarts no delay. The test is `a_switch_waits_for_a_transfer_that_empties_the_airtime_budget`.

@@ -125,9 +125,12 @@ struct Update {
 
 impl Update {
     /// Restarts the activation delay if the download had stalled for `timeout`, as when the only holder had failed. The
-    /// first chunk after that crosses the mesh about as fast as a header.
+    /// first chunk after that crosses the mesh about as fast as a header. A stall that serials have covered restarts
+    /// nothing, since the holder has waited too, and would otherwise switch alone.
     fn record_progress(&mut self, now: Instant, timeout: Duration) {
-        if self.progress_time + timeout <= now {
+        if self.progress_time + timeout <= now
+            && !self.postponement.covers_interval(self.progress_time, now, self.first_seen)
+        {
             self.first_seen = now;
         }
         self.progress_time = now;

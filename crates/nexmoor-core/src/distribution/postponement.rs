@@ -17,12 +17,19 @@ pub(super) struct Postponement {
     pub serial: u8,
     /// When that serial, or else the manifest's header, has arrived.
     arrival: Instant,
+    /// Since when no two serials have been more than two intervals apart.
+    series_start: Instant,
     interval: Duration,
 }
 
 impl Postponement {
     pub fn new(now: Instant, timing: &Timing) -> Self {
-        Self { serial: 0, arrival: now, interval: (timing.get_phase_timeout() * 2).max(MIN_INTERVAL) }
+        Self {
+            serial: 0,
+            arrival: now,
+            series_start: now,
+            interval: (timing.get_phase_timeout() * 2).max(MIN_INTERVAL),
+        }
     }
 
     /// Returns when a device that still downloads raises the serial.
@@ -30,7 +37,17 @@ impl Postponement {
         (self.serial < u8::MAX).then(|| self.arrival + self.interval)
     }
 
+    /// Returns whether serials have held back, from `start` until `now`, the switch of a device with the header since `first_seen`.
+    pub fn covers_interval(&self, start: Instant, now: Instant, first_seen: Instant) -> bool {
+        self.serial > 0
+            && self.series_start <= start + self.interval * 2
+            && now < (self.arrival + self.interval * 2).min(first_seen + MAX_POSTPONEMENT)
+    }
+
     pub fn set_serial(&mut self, now: Instant, serial: u8) {
+        if self.serial == 0 || now >= self.arrival + self.interval * 2 {
+            self.series_start = now;
+        }
         (self.serial, self.arrival) = (serial, now);
     }
 

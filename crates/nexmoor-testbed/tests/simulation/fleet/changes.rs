@@ -307,8 +307,7 @@ fn a_switch_waits_for_a_transfer_that_the_airtime_budget_slows() {
 }
 
 #[test]
-#[should_panic(expected = "have switched")]
-fn known_issue_a_transfer_that_empties_the_airtime_budget_spreads_the_switch() {
+fn a_switch_waits_for_a_transfer_that_empties_the_airtime_budget() {
     assert_joint_switch(60_000);
 }
 
