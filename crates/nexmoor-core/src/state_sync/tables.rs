@@ -99,7 +99,9 @@ impl TableSync {
         let site = configuration.get_sites(&runtime.environment.mesh, self.region).find_site(node);
         let mut later = site.into_iter().flat_map(|site| &site.members).skip_while(|member| **member != node);
         let has_call = |is_in_site| runtime.rpc.find_call(Topic::SpareFetch(id, is_in_site)).is_some();
+        // Another region's site may order the same two members in reverse, and each would then wait for the other.
         later.any(|member| *member == requester)
+            && self.lacking.iter().any(|(digest, _)| *digest == id)
             && runtime.find_table(self.region, id).is_none()
             && (has_call(false) || has_call(true))
     }
@@ -237,5 +239,29 @@ impl TableSync {
                 call.record_progress(time);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::{Store, StoredState};
+
+    #[test]
+    fn a_member_defers_no_fetch_of_another_regions_table() {
+        let mut runtime = Runtime::new(Environment::for_ring(7), Store::new(StoredState::default()));
+        let mesh = runtime.environment.mesh.clone();
+        let members = mesh.get_first_configuration().regions[0].0[0].members.clone();
+        runtime.environment.node = members[0];
+        let (own_id, other_id) = (Digest([1; 20]), Digest([2; 20]));
+        let mut tables = TableSync::new(&mesh, mesh.get_regions()[0]);
+        tables.update_needs(&mut runtime, [(own_id, Round(1))].into_iter());
+        let is_deferred = [own_id, other_id].map(|id| {
+            let dependency = Dependency::Table(id);
+            Fetch { id, dependencies: Vec::from([dependency]), holders: members.clone(), data: Vec::new() }
+                .publish_topic(&mut runtime, Topic::SpareFetch(id, true));
+            tables.is_fetching_for(&runtime, members[1], dependency)
+        });
+        assert_eq!(is_deferred, [true, false]);
     }
 }

@@ -5,7 +5,7 @@ use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{MEAN, assert_total, create_scenario, get_answer, list_ring_links, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, drop_items_if_sent, isolate_nodes};
+use crate::schedules::{SETTLE_S, acknowledge_input, drop_items_if_sent, isolate_nodes, run_fresh_round};
 
 const RING_SIZE: u32 = 20;
 
@@ -67,5 +67,23 @@ fn known_issue_an_extra_round_lists_a_device_that_has_failed_since_the_full_poll
         get_answer(&simulation, 0, MEAN).absent,
         leaves[..1],
         "absent is that of the latest full poll"
+    );
+}
+
+#[test]
+#[should_panic(expected = "records from before the cut count as presence")]
+fn known_issue_a_full_poll_counts_no_device_that_has_signed_its_record_before_a_cut() {
+    let (mut simulation, leaves) = start_mesh(40);
+    isolate_nodes(&mut simulation, &leaves[..13], SETTLE_S);
+    run_fresh_round(&mut simulation, NodeId(0));
+    simulation.run_for(2.0 * SETTLE_S);
+    isolate_nodes(&mut simulation, &leaves[..20], 1000.0);
+    simulation.run_for(SETTLE_S);
+    simulation.submit_input(NodeId(0), &[2.0]).unwrap();
+    simulation.update_agent(NodeId(0), |agent, now| agent.request_round(now));
+    simulation.run_for(0.1);
+    assert!(
+        !simulation.wait_until(2.0 * SETTLE_S, |mesh| mesh.is_settled(NodeId(0))),
+        "records from before the cut count as presence"
     );
 }
