@@ -37,3 +37,15 @@ A congested queue kept such messages for a round timeout, which on that radio ex
 
 The first idea halved the longest queue of 100 seeds, but failed as often: in seed 32 the leader's own queue held each round up for 20 s. The second addresses the traced cause, and its other two seeds are not traced.
 So about one seed in 150 still fails, and a change of any message can move such a seed among the test's 59.
+
+**Fragments of short items outlived their round.** Seed 7 failed once more, in a full run of the tests. A device behind the same relay got its outcome 12 s after it was sent, behind records and outcomes that were 30 to 55 s old.
+Those items had about 1 kB, and their source had split them to cross the route faster. Every fragment had the lifetime that is meant for long items, a period and a round timeout, and could also cross the start of a binding round.
+The fragments of an item of up to 4,000 bytes now expire as a whole message does.
+
+| fragments of a short item | failing seeds of 1 to 299 | seconds of the fifth cycle in seed 7 | the slowest other seeds |
+| --- | --- | --- | --- |
+| before | 7 | not bound | 24 and 26 |
+| have the ordinary lifetime | none | 23 | 26, 27 and 28 |
+| **also expire when a binding round starts** | none | 24 | 26 and 27 |
+
+The margin stays thin, since the test allows 29 s: five seeds miss their fourth cycle, as before. In seed 7 the backlog starts when the members behind the relay fetch operands that are still in its queue, and a stand-in leader sends its own. That is not changed.
