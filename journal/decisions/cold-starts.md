@@ -37,7 +37,7 @@ A member accepts it only within a period of its own clock, so that takes a secon
 ## The first inputs get a longer cutoff
 
 A region [closes its batch](../../docs/internals/failures.md#cutoffs) about 8 s after the window. In the first cycle of 4,000 devices, 4 to 14 records arrived 1 to 3 s after that on seeds 61002 and 61004, and the second round for them ended at 53 to 63 s.
-Those devices have no earlier input, so the binding round gives them no water. Until a cycle is bound, a region that is not degraded therefore waits twice as long. This is a special case of the first cycle, and the attempt to remove its cause [failed](#what-failed).
+Those devices have no earlier input, so the binding round gives them no water. Until a cycle is bound, a region that is not degraded therefore waits twice as long, or [somewhat less in a small mesh](../bugs/rounds/first_cutoff_misses_deadline.md). This is a special case of the first cycle, and the attempt to remove its cause [failed](#what-failed).
 On a build with that rule and other changes of the round, those two seeds took 34.3 and 35.8 s in one round. Seed 61001 still lacked one device, and its second round ended at 48.6 s; that is not traced.
 
 ## Results
