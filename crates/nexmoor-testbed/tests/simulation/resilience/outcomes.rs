@@ -14,10 +14,10 @@ use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::shards::{create_shards, select_shard};
-use super::{PERIOD_S, WINDOW_S, has_binding_answers, start_settled_mesh};
+use super::{PERIOD_S, WINDOW_S, find_ordinary_device, has_binding_answers, start_settled_mesh};
 use crate::schedules::{
-    SETTLE_S, acknowledge_input, clear_edits, edit_items, edit_messages, get_total, inject_fault,
-    observe_items, observe_messages,
+    SETTLE_S, acknowledge_input, clear_edits, drop_items_if_sent, edit_items, edit_messages, get_total,
+    inject_fault, isolate_nodes, observe_items, observe_messages,
 };
 
 const TOTAL: Option<f64> = Some(192.0);
@@ -185,6 +185,33 @@ fn an_extra_round_has_a_tag_only_for_the_changed_entry() {
     let unchanged_count = fields.iter().filter(|field| matches!(field, TagField::UnchangedSince(_))).count();
     assert_eq!((fields.len(), unchanged_count), (mesh.get_node_count(), mesh.get_node_count() - 1));
     assert!(items.iter().all(|item| matches!(item, Item::OutcomePiece(_))), "a device has fetched");
+}
+
+/// The full poll holds the record of the new boot, so the extra round has no tag for it.
+#[test]
+fn a_restarted_device_that_has_missed_the_full_polls_outcome_fetches_its_entry() {
+    const CUT_S: f64 = 60.0;
+    let mut scenario = create_shards();
+    scenario.deployment.workflow.stages.truncate(1);
+    let mut simulation = start_settled_mesh(&scenario);
+    let [client, node] = [0, 1].map(|index| find_ordinary_device(simulation.get_mesh(), index));
+    simulation.run_until(PERIOD_S + 1.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], 1.0);
+    simulation.run_for(1.5);
+    simulation.submit_input(node, &[2.0]).unwrap();
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    let pieces = record_items(&mut simulation, |item| matches!(item, Item::OutcomePiece(_)));
+    assert!(simulation.wait_until(SETTLE_S, |_| !pieces.lock().unwrap().is_empty()));
+    let cut_end_s = simulation.get_time_s() + CUT_S;
+    isolate_nodes(&mut simulation, &[node], CUT_S);
+    assert_binding_total(&mut simulation, SETTLE_S, Some(node));
+    acknowledge_input(&mut simulation, client, 3.0);
+    simulation.run_until(cut_end_s);
+    assert_eq!(get_total(&simulation, node), None);
+    // The device's repeated record would also draw its entry, but only after its backoff.
+    drop_items_if_sent(&mut simulation, |item| matches!(item, Item::Record { .. }));
+    let is_settled = |all: &Simulation| get_total(all, node) == Some(193.0) && has_binding_answers(all, node);
+    assert!(simulation.wait_until(SETTLE_S, is_settled), "device {node:?} has not fetched its entry");
 }
 
 #[test]
