@@ -18,11 +18,11 @@ The [manual](../README.md#documentation) describes the present.
 | How does a reading reach the root sooner? | [way-up](decisions/way-up.md) |
 | Where does a cycle's time go? | [time-table](decisions/time-table.md) |
 | Which cases still miss their targets? | [where-the-round-stands](decisions/where-the-round-stands.md) |
-| Why is the first cycle slow? | [first-cycle](decisions/first-cycle.md) |
+| Why is the first cycle slow? | [first-cycle](decisions/first-cycle.md), [cold-starts](decisions/cold-starts.md) |
 | Why is one region late in the first cycle? | [stragglers](decisions/stragglers.md) |
 | When does a device sign and send a record? | [submitter](decisions/submitter.md) |
 | What else used the radio during the binding round? | [binding-round-airtime](decisions/binding-round-airtime.md) |
-| How does the result reach the devices? | [outcomes](decisions/outcomes.md), [descent](decisions/descent.md) |
+| How does the result reach the devices? | [outcomes](decisions/outcomes.md), [descent](decisions/descent.md), [way-down-bytes](decisions/way-down-bytes.md) |
 | What does the center do between the summaries and the decision? | [center](decisions/center.md), [proposer-state-machines](decisions/proposer-state-machines.md) |
 | How are certificates signed? | [aggregated-certificates](decisions/aggregated-certificates.md) |
 | How soon is a dead leader or relay found? | [failure-detector](decisions/failure-detector.md) |
@@ -44,10 +44,12 @@ The [manual](../README.md#documentation) describes the present.
 | What happens to an input that cannot count? | [input-losses](decisions/input-losses.md) |
 | How old is an input? | [input-ages](decisions/input-ages.md), [corrected-input-dates](decisions/corrected-input-dates.md) |
 | How does an operator change a value? | [operator-commands](decisions/operator-commands.md) |
-| How is a plan judged against the running manifest? | [plan-descent](decisions/plan-descent.md) |
+| How is a plan judged against the running manifest? | [plan-descent](decisions/plan-descent.md), [operator-histories](decisions/operator-histories.md) |
 | Which changes need an epoch? | [epoch-by-refusal](decisions/epoch-by-refusal.md) |
 | How is a format changed? | [format-versions](decisions/format-versions.md) |
-| What sustains a collapse under lasting faults? | [repair-traffic](decisions/repair-traffic.md) |
+| What sustains a collapse under lasting faults? | [repair-traffic](decisions/repair-traffic.md), [link-state](decisions/link-state.md), [record-traffic](decisions/record-traffic.md) |
+| How long does a region wait for a late shard? | [cutoffs](decisions/cutoffs.md) |
+| How does a round between two full polls check its quorum? | [presence-sample](decisions/presence-sample.md) |
 | How does the binding round keep its airtime? | [airtime-reserve](decisions/airtime-reserve.md) |
 | Why does congestion end with its cause? | [metastable-failures](decisions/metastable-failures.md) |
 
@@ -59,6 +61,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is loss repaired? | [link-loss-repair](decisions/link-loss-repair.md) |
 | Which messages get a second copy? | [priorities](decisions/priorities.md) |
 | How is congestion detected? | [link-congestion](decisions/link-congestion.md) |
+| Where does a hop's time go? | [link-recovery](decisions/link-recovery.md) |
 | How are timeouts and round times predicted? | [link-prediction](decisions/link-prediction.md) |
 | When does a link acknowledge under MAC retries? | [lazy-acknowledgments](decisions/lazy-acknowledgments.md) |
 | What if the declared MAC retries do not take place? | [missing-retries](decisions/missing-retries.md) |
@@ -99,7 +102,7 @@ The [manual](../README.md#documentation) describes the present.
 | How does the office see the mesh, and explain a late cycle? | [health](decisions/health.md) |
 | What is a repeater, and which links does `plan` suggest? | [repeaters](decisions/repeaters.md) |
 | How do results reach an MQTT broker? | [mqtt](decisions/mqtt.md) |
-| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [report-batches](decisions/report-batches.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
+| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [report-batches](decisions/report-batches.md), [batch-signatures](decisions/batch-signatures.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
 | Which ambiguous files are refused? | [refusing-to-guess](decisions/refusing-to-guess.md) |
 | Which surveyed links are kept? | [survey-pruning](decisions/survey-pruning.md) |
 

@@ -58,6 +58,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [clock_step_suspends_early](clocks/clock_step_suspends_early.md): A clock step turned an `absence_timeout` of an hour into 41 s
 - [corrected_backward_step_expires_inputs](clocks/corrected_backward_step_expires_inputs.md): The correction of a backward step expired recent inputs
 - [date_check_omits_window_reading](clocks/date_check_omits_window_reading.md): A date check kept a reading out of the binding round
+- [each_member_polls_at_dawn](clocks/each_member_polls_at_dawn.md): At dawn, each council member polled the clocks by itself
 - [epoch_planner_clock](clocks/epoch_planner_clock.md): An epoch used up the cycles until its planner's time
 - [false_backward_step](clocks/false_backward_step.md): The root endorsed backward steps of a false length
 - [first_rounds_after_a_forward_step](clocks/first_rounds_after_a_forward_step.md): The first rounds after a forward step drop devices, or stall (**open**)
@@ -67,6 +68,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [minority_clock_expires_other_inputs](clocks/minority_clock_expires_other_inputs.md): Four wrong clocks expired the inputs of twelve other devices
 - [one_clock_step_extends_input](clocks/one_clock_step_extends_input.md): One device's clock step kept its input from expiring
 - [partly_undone_step_drops_input](clocks/partly_undone_step_drops_input.md): A partly undone clock step expired a recent input
+- [period_change_uses_up_coming_cycles](clocks/period_change_uses_up_coming_cycles.md): A change of the period after wrong clocks used up the coming cycles
 - [proposer_boots_with_wrong_clock](clocks/proposer_boots_with_wrong_clock.md): A proposer that booted with a past clock delayed the binding round
 - [reset_clock_expires_fresh_input](clocks/reset_clock_expires_fresh_input.md): A reading from a reset clock can expire at once
 - [restart_freezes_wrong_input_date](clocks/restart_freezes_wrong_input_date.md): A restart kept an input's date in the past
@@ -171,6 +173,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [rollback_revives_device_keys](fleet/rollback_revives_device_keys.md): The rollback to 0.1.0 made revoked device keys valid again
 - [rotation_after_thief_period](fleet/rotation_after_thief_period.md): A rotation after a stolen key's shorter period bound cycles twice
 - [rotation_enables_absence_timeout](fleet/rotation_enables_absence_timeout.md): A rotation turned the five-minute timeout of 0.1.0 back on
+- [rotation_keeps_overridden_default](fleet/rotation_keeps_overridden_default.md): A rotation of the operator key skipped the check of overridden defaults
 - [rotation_loses_retained](fleet/rotation_loses_retained.md): A value that was set during a rotation was lost with the retained one
 - [rotation_removes_default_cap](fleet/rotation_removes_default_cap.md): A rotation from a backup removed a cap that had its default
 - [rotation_repeats_cycle_numbers](fleet/rotation_repeats_cycle_numbers.md): A late rotation after an unsubmitted plan repeated cycle numbers
@@ -220,9 +223,16 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-A8](ledger/K-A8.md): A cycle that no holder kept never reached the ledger
 - [K-B14](ledger/K-B14.md): A device that failed after it reported was billed
 - [K-F7](ledger/K-F7.md): Open: recording a cycle can take over a minute (**open**)
+- [K18](ledger/K18.md): MQTT missed an old correction under a short period (K18)
+- [K26](ledger/K26.md): Outage water under a wrong clock was billed in the wrong period (K26) (**open**)
+- [K27](ledger/K27.md): A cycle without a result hid a silent valve (K27)
+- [K30](ledger/K30.md): The volume of a wrapped counter was billed (K30)
+- [K6](ledger/K6.md): A confirmed report was on one disk only (K6)
 - [absent_device_unbilled](ledger/absent_device_unbilled.md): An absent device's water was not billed
+- [backlog_export_exits_with_0](ledger/backlog_export_exits_with_0.md): An export exited with 0 while a device still had a backlog
 - [concluding_iteration_not_recorded](ledger/concluding_iteration_not_recorded.md): A power failure at the end of an iteration lost the cycle
 - [dead_device_billed](ledger/dead_device_billed.md): A device that failed in the input window was billed
+- [eased_gap_tests](ledger/eased_gap_tests.md): Five tests that were eased when ended cycles stopped binding
 - [endless_health_pages](ledger/endless_health_pages.md): A corrupt holder could keep the recorder fetching health reports
 - [export_only_gaps](ledger/export_only_gaps.md): `export` listed no gap in an interval without a recorded cycle
 - [full_disk_log_exit](ledger/full_disk_log_exit.md): `record` panicked if its log was on the full disk
@@ -254,6 +264,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [restarted_absent_device_unbilled](ledger/restarted_absent_device_unbilled.md): An absent device offers water after a restart, and is not billed
 - [restarted_recorder_lacks_holders](ledger/restarted_recorder_lacks_holders.md): A restarted recorder lost the cycles before a fleet change
 - [restored_ledger_not_corrected](ledger/restored_ledger_not_corrected.md): A running recorder did not correct a restored ledger again
+- [retired_device_never_billed](ledger/retired_device_never_billed.md): A device that was retired while it was cut off was never billed
 - [retired_device_unbilled](ledger/retired_device_unbilled.md): A device that was retired while the recorder was down was unbilled
 - [rollback_breaks_ledger](ledger/rollback_breaks_ledger.md): A rollback made genuine cycles invalid, and stopped `record`
 - [rotation_unbills_retired_device](ledger/rotation_unbills_retired_device.md): After a key rotation, a retired device's reports were refused
@@ -266,6 +277,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [verify_former_operator_key](ledger/verify_former_operator_key.md): `verify` passed a cycle that was forged with a former operator key
 - [verify_partial_index](ledger/verify_partial_index.md): `verify` passed an index that doubled the export
 - [verify_shadowed_pragma](ledger/verify_shadowed_pragma.md): `verify` passed rewritten allocations
+- [withheld_report_blocks_export](ledger/withheld_report_blocks_export.md): A replica that withheld a listed report kept every export incomplete
 
 ## links
 
@@ -275,6 +287,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-E6](links/K-E6.md): Open: colliding frames miss the 30 s deadline (**open**)
 - [K-E7](links/K-E7.md): Open: long chains and slow radios miss the 30 s deadline (**open**)
 - [bursts_count_as_congestion](links/bursts_count_as_congestion.md): A burst of a few seconds counts as congestion
+- [congestion_hides_failed_link](links/congestion_hides_failed_link.md): Congestion hides a failed link
 - [crash_loop_shuts_link](links/crash_loop_shuts_link.md): A device stayed cut off after a fast crash loop
 - [cycle_start_drops_fragments](links/cycle_start_drops_fragments.md): A long item was dropped while it arrived
 - [degraded_detour_late](links/degraded_detour_late.md): Routes circled a ring to avoid a degraded device
@@ -282,6 +295,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [flooder_needed_by_council](links/flooder_needed_by_council.md): No round for a cycle, while the council lacked a repaired flooder (**open**)
 - [forged_trail_flood](links/forged_trail_flood.md): A forged trail bypasses a link's rate limit (**open**)
 - [interest_flood_seeds](links/interest_flood_seeds.md): Partly open: the test of interest floods fails on other seeds (**open**)
+- [jitter_taken_for_contention](links/jitter_taken_for_contention.md): Scheduling jitter is taken for contention
 - [link_reports_expire](links/link_reports_expire.md): An hour after a device died, the mesh forgot it for good
 - [outdated_report_isolates_device](links/outdated_report_isolates_device.md): A connected device took the mesh for unreachable
 - [recreated_interface_receives_nothing](links/recreated_interface_receives_nothing.md): An idle agent received nothing after its interface was created again
@@ -292,6 +306,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 ## modflow
 
 - [K-B10](modflow/K-B10.md): Settled heads differ from MODFLOW's
+- [excursion_error_stays](modflow/excursion_error_stays.md): Open: heads that return to their range keep the error of the excursion (**open**)
 - [modflow_auxiliary_array](modflow/modflow_auxiliary_array.md): The MODFLOW importer lost a recharge multiplier
 - [modflow_buoyancy_rhs](modflow/modflow_buoyancy_rhs.md): A model with buoyancy on the right-hand side settled on wrong heads
 - [modflow_drains_past_range](modflow/modflow_drains_past_range.md): Heads settled meters off under field drains
@@ -305,6 +320,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [modflow_period_dropped](modflow/modflow_period_dropped.md): The MODFLOW importer dropped a stress period
 - [modflow_single_well_past_tolerance](modflow/modflow_single_well_past_tolerance.md): One busy well took a settled head beyond `head_tolerance_m`
 - [modflow_stream_runs_dry](modflow/modflow_stream_runs_dry.md): Heads settled 2.1 m off, within their valid ranges, when a stream ran dry
+- [transient_import_drifts](modflow/transient_import_drifts.md): Transient imports settled up to 18 m from MODFLOW
 
 ## planner
 
@@ -324,6 +340,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [marker_as_share](planner/marker_as_share.md): A dash as an observer's share made it pump
 - [neighbor_zone_unresolved](planner/neighbor_zone_unresolved.md): A device with a routable address could not reach a link-local neighbor
 - [new_rows_shift_stored_heads](planner/new_rows_shift_stored_heads.md): A plan that renumbered the aquifer's rows gave each well the head of another cell
+- [omitted_set_reverts_setting](planner/omitted_set_reverts_setting.md): A plan reverted an omitted `--set`
 - [ordinary_files_refused](planner/ordinary_files_refused.md): Four ordinary files were refused by this release's new checks
 - [overrides_written_twice](planner/overrides_written_twice.md): Settings were refused for a workflow that `write_directory` had saved
 - [own_initial_heads_refused](planner/own_initial_heads_refused.md): The planner refused a column that the workflow read
@@ -418,6 +435,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [budget_wait_restarts](rounds/budget_wait_restarts.md): The airtime budget's wait left no time for the round (partly fixed) (**open**)
 - [busy_clients_stop_binding_rounds](rounds/busy_clients_stop_binding_rounds.md): Busy clients stopped the binding rounds
 - [busy_devices_stall_batch](rounds/busy_devices_stall_batch.md): Fast sensors stalled their region's batch
+- [collecting_site_leaves_its_shard](rounds/collecting_site_leaves_its_shard.md): A collecting site was replaced 12 hops outside its shard
 - [concluded_phase_unanswered](rounds/concluded_phase_unanswered.md): Signers ignored a request for a phase that they had concluded (fixed)
 - [configuration_after_outcome](rounds/configuration_after_outcome.md): A new configuration reached devices after their outcome (fixed)
 - [council_chain_fills_state](rounds/council_chain_fills_state.md): The chain of councils filled the state, and no device could write
@@ -429,12 +447,15 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [dead_replacements](rounds/dead_replacements.md): Members that died two at a time were replaced by earlier dead ones
 - [decision_never_released](rounds/decision_never_released.md): A decided binding round never reached the devices (fixed)
 - [degraded_mesh_lists_working_devices_absent](rounds/degraded_mesh_lists_working_devices_absent.md): Working devices stayed absent after more than ten were off
+- [distant_voters](rounds/distant_voters.md): The proposer waited for voters 35 hops away while nearer ones were idle
 - [dropped_stream_not_polled](rounds/dropped_stream_not_polled.md): A poll skipped a device whose latest record was dropped with a stream
 - [earlier_boot_displaces_record](rounds/earlier_boot_displaces_record.md): An emptied leader stayed `catching_up` for a round timeout (fixed)
 - [emptied_leader_fetches_deleted_table](rounds/emptied_leader_fetches_deleted_table.md): An emptied leader waited for a table that nobody held
+- [extra_round_settles_without_quorum](rounds/extra_round_settles_without_quorum.md): An extra round settled on a side without the quorum
 - [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
 - [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
+- [forecast_goes_to_failed_proposer](rounds/forecast_goes_to_failed_proposer.md): The forecasts went to a proposer that had failed
 - [forged_ballot_diverts_votes](rounds/forged_ballot_diverts_votes.md): A forged ballot could divert votes (**open** for long requests)
 - [forged_decision_restarts_proof_fetch](rounds/forged_decision_restarts_proof_fetch.md): A forged decision restarted the fetch of a neighbor's proof without end
 - [forged_forecast_blocks_agent](rounds/forged_forecast_blocks_agent.md): A forged forecast blocked the agent that merged it
@@ -446,14 +467,18 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [future_round_fetches](rounds/future_round_fetches.md): A request for a round that does not exist drew a fetch every second
 - [heavy_loss_drains_airtime_budget](rounds/heavy_loss_drains_airtime_budget.md): Minutes of heavy loss made the next cycle late
 - [hedge_behind_own_queue](rounds/hedge_behind_own_queue.md): A leader asked spare signers while its request was still queued
+- [late_readings_cost_rounds](rounds/late_readings_cost_rounds.md): Readings that were 0.1 s late took a round each
 - [late_recoveries](rounds/late_recoveries.md): Partly open: some recoveries of real agents take over 30 s (**open**)
 - [leader_crash_loop_exhausts_tables](rounds/leader_crash_loop_exhausts_tables.md): Twelve restarts of a leader stopped the rounds until the scheduled one
 - [leader_exhausts_table_limit](rounds/leader_exhausts_table_limit.md): A leader's restarts during an outage delayed the recovery
+- [leftover_batch_delays_the_next_poll](rounds/leftover_batch_delays_the_next_poll.md): A batch without a round delayed the next scheduled round
 - [lost_demands](rounds/lost_demands.md): A stored input got no round in time (fixed)
 - [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
 - [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
 - [one_device_holds_shard](rounds/one_device_holds_shard.md): One device made its collecting leader hold every record of the shard
 - [one_message_stops_rounds](rounds/one_message_stops_rounds.md): One message of 4 kB stopped all rounds for over 200 s
+- [partition_displaces_the_proposer](rounds/partition_displaces_the_proposer.md): After a partition, a device 28 hops from the center led the rounds
+- [poll_collects_a_shard_twice](rounds/poll_collects_a_shard_twice.md): After a blackout, a shard's records were collected twice
 - [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site
 - [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
 - [probes_and_stand_ins_after_partition](rounds/probes_and_stand_ins_after_partition.md): Probes and stand-ins congested the round after a partition
@@ -462,6 +487,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [rank_change_delays_reminder](rounds/rank_change_delays_reminder.md): A restart changed the ranks twice, which delayed the reminder of an endorsement
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
+- [repaired_device_stays_excluded](rounds/repaired_device_stays_excluded.md): A repaired device stayed excluded while two of its links were down
 - [repairs_outlast_their_faults](rounds/repairs_outlast_their_faults.md): A mesh bound no cycle for 20 minutes after its faults had ended
 - [repeated_records_outlast_overload](rounds/repeated_records_outlast_overload.md): Replies to repeated records outlasted an overload
 - [replaced_sites_never_save_state](rounds/replaced_sites_never_save_state.md): The replacement of a binding round's sites stopped all later cycles
@@ -470,6 +496,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
 - [restarted_proposer_lacks_phase_results](rounds/restarted_proposer_lacks_phase_results.md): A restarted proposer waited for results that its site already held
 - [restarting_leader_stops_rounds](rounds/restarting_leader_stops_rounds.md): A leader in a crash loop stopped the rounds
+- [returning_link_repeats_every_shard_batch](rounds/returning_link_repeats_every_shard_batch.md): A returning link made every shard repeat its batches
 - [reuse_hides_lost_region](rounds/reuse_hides_lost_region.md): Fixed: a reused summary delayed the report of a lost region
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
 - [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round
@@ -479,18 +506,20 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [slow_writes_interrupt_views](rounds/slow_writes_interrupt_views.md): Partly open: writes of a few seconds stalled the rounds of a small mesh (**open**)
 - [stale_outcome_settles](rounds/stale_outcome_settles.md): An outcome that arrived cycles late was labeled settled
 - [stale_poll_omits_acknowledged_input](rounds/stale_poll_omits_acknowledged_input.md): The answer to an old poll bound a later cycle
+- [start_waits_for_dead_member](rounds/start_waits_for_dead_member.md): The first start waited a round timeout for one dead member
 - [stealth_firmware_stops_rounds](rounds/stealth_firmware_stops_rounds.md): A corrupt first proposer stopped a mesh with a short period (**open**)
 - [streaming_regression](rounds/streaming_regression.md): Streaming sensors made every region run two roll calls (**open**)
 - [superseded_plan_drops_input](rounds/superseded_plan_drops_input.md): A plan under which no round was decided erased an acknowledged input
 - [suspension_blocks_council_repair](rounds/suspension_blocks_council_repair.md): A suspension kept dead council members from being replaced
 - [table_decoding_blocks_agent](rounds/table_decoding_blocks_agent.md): 22 bytes decoded to 58,000 entries at every relay
-- [two_races_after_a_failover](rounds/two_races_after_a_failover.md): Open: two races make a recovery miss the deadline (**open**)
+- [two_races_after_a_failover](rounds/two_races_after_a_failover.md): Two races made a recovery miss the deadline
 - [two_sites_lost](rounds/two_sites_lost.md): The loss of two sites of the only region stopped the mesh (**open**)
 - [unbounded_operands](rounds/unbounded_operands.md): Honest members passed on a corrupt member's oversized values
 - [undecided_tables_fill_state](rounds/undecided_tables_fill_state.md): The tables of an undecided round filled the stored state
 - [unprotected_views_stop_decision](rounds/unprotected_views_stop_decision.md): A corrupt proposer and a dead one stopped all decisions
 - [view_change_waits](rounds/view_change_waits.md): The council protected a view that nobody would finish (partly fixed)
 - [vote_without_signers](rounds/vote_without_signers.md): Votes without signers accumulated in a collector
+- [window_reading_missed_without_fault](rounds/window_reading_missed_without_fault.md): A reading of the window missed the binding round without a fault (K23, K81) (**open**)
 - [wiped_device_acknowledges_locally](rounds/wiped_device_acknowledges_locally.md): A wiped device acknowledged under its installed manifest
 - [wrong_delta_passed_on](rounds/wrong_delta_passed_on.md): A summarizing member passed on a delta that it had not verified
 
@@ -529,6 +558,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [last_digits_of_error_bound](solvers/last_digits_of_error_bound.md): `error_bound` was 0 for a rounded value
 - [least_squares_false_infeasible](solvers/least_squares_false_infeasible.md): Least squares called independent features dependent
 - [oversized_summary_stall](solvers/oversized_summary_stall.md): Large statistics stopped the log
+- [paced_iterates_slow_idle_links](solvers/paced_iterates_slow_idle_links.md): Paced iterates slowed a mesh whose frames do not collide
 - [power_method_pause_not_converged](solvers/power_method_pause_not_converged.md): The power method does not converge after one pause
 - [reducer_context_is_empty](solvers/reducer_context_is_empty.md): A reducer's map saw an empty context
 - [reducer_nan_term_dropped](solvers/reducer_nan_term_dropped.md): A reducer's NaN term was dropped
@@ -555,6 +585,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K22](state/K22.md): `curtail` read older heads after an abandoned iteration (K22)
 - [allotment_stays_stopped_after_resets](state/allotment_stays_stopped_after_resets.md): An allotment stayed stopped after later resets
 - [clock_correction_refills_allotment](state/clock_correction_refills_allotment.md): One binding round on wrong clocks refilled every allotment, and erased the drawdown
+- [correction_after_period_change](state/correction_after_period_change.md): A corrected clock error stopped the heads after a change of the period
 - [curtailment_scales_demand](state/curtailment_scales_demand.md): Curtailment scaled the demand of the built-in workflow
 - [edited_offset_moves_reset](state/edited_offset_moves_reset.md): Editing a reset's offset could skip or repeat that reset
 - [exact_correction_stops_irrigation](state/exact_correction_stops_irrigation.md): An exact correction of the clocks stopped irrigation for good
@@ -564,9 +595,11 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [period_change_scales_pumping](state/period_change_scales_pumping.md): After a change of `period`, an aquifer withdrew a multiple of the allocated water
 - [preview_omits_reset](state/preview_omits_reset.md): A preview omitted the next cycle's reset
 - [previous_balance_reads_usage](state/previous_balance_reads_usage.md): `previous.balance` read the usage at one device of a group, and 0 at the others
+- [unfinished_phase_loses_state](state/unfinished_phase_loses_state.md): Partly open: an epoch lost the state of a round with an unfinished phase
 
 ## testbed
 
+- [launcher_clock_jumps](testbed/launcher_clock_jumps.md): The launcher made the agents' clocks jump
 - [launcher_lock_outlives_cluster](testbed/launcher_lock_outlives_cluster.md): A work directory stayed locked for a moment after its cluster had ended
 - [resumed_launcher_races_agents](testbed/resumed_launcher_races_agents.md): A resumed launcher raced the agents of the killed one
 - [short_audit_late](testbed/short_audit_late.md): The short audit took over 30 s to recover from empty disks
@@ -604,6 +637,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 ## valve
 
 - [K30](valve/K30.md): A report under a mistyped `claim_id` was billed as further water
+- [K32](valve/K32.md): Two refusals of a claim that stay (K32, K33) (**open**)
 - [checkpoint_skips_billed_cycle](valve/checkpoint_skips_billed_cycle.md): A valve controller with an intact checkpoint skipped a billed cycle
 - [early_restart_refuses_claim](valve/early_restart_refuses_claim.md): An agent that restarted during an outage refused its next claim
 - [outage_water_stops_after_one_cycle](valve/outage_water_stops_after_one_cycle.md): The example controller stopped its outage water, closed valves at an upgrade, and ended on a NaN
