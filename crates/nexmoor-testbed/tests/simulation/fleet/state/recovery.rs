@@ -340,6 +340,22 @@ fn an_epoch_continues_the_state_if_no_site_has_finished_the_last_binding_round()
     check_epoch_during_phase(&deployment, run, 5);
 }
 
+/// A balance runs out in cycle 2, so its allocation takes a phase.
+#[test]
+#[should_panic(expected = "StateLost")]
+fn known_issue_an_epoch_loses_the_state_if_no_site_knows_the_last_binding_allocation() {
+    let deployment = add_steady_solve(build_dense_district(DEVICE_COUNT, "direct"));
+    let mut run = start_district(&deployment);
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 15.0);
+    let lost = list_expendable_members(&run, 6);
+    crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
+    let entry = submit_epoch(&mut run, &deployment, &lost);
+    run.simulation.keep_values(entry, 2);
+    run.run_until(8, 50.0);
+    assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+}
+
 /// Submits an update, and stops every link from a phase of the allocation of cycle 2 until after the switch is due.
 /// With `forges_save`, a corrupt device reports that the state is saved. Otherwise the update starts an epoch.
 fn check_switch_during_partition(forges_save: bool) {
