@@ -84,15 +84,15 @@ def list_targets(results: Results) -> list[Target]:
     rate, write_ms = (results.find_maximum("throughput", field) for field in ["inputs_per_s", "write_ms"])
     p99_ms, p99_goal_ms = results.find_maximum("throughput", "p99_ms"), write_ms and 2 * write_ms + 2
     return [
-        build_time_target("wisun valley 4000", 30, 16),
+        build_time_target("wisun valley 4000", 20, 11),
         build_traffic_target("wisun valley 4000", 200),
         build_share_target("wisun field 4000", 95),
         build_traffic_target("wisun field 4000", 560),
-        build_time_target("wisun valley 1000", 18, 10),
+        build_time_target("wisun valley 1000", 14, 7),
         build_time_target("wisun valley 10000", 45, 26),
-        build_time_target("wisun steady 4000", 36, 22),
+        build_time_target("wisun steady 4000", 30, 16),
         build_time_target("wisun storm 4000", 40, 25),
-        build_time_target("wisun valley 1000 jacobi", 60, 30),
+        build_time_target("wisun valley 1000 jacobi", 30, 20),
         build_share_target("wisun field 1000", 99),
         build_share_target("wisun dusk 1000", 97),
         build_share_target("wisun streaming 1000", 99),

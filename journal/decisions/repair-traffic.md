@@ -114,7 +114,7 @@ In the order in which to build it. Step 1 and most of step 2 [are built since](w
 1. **Sites serve no fetcher during the scheduled round.** In cycle 6 of 11415, replies for the previous cycle's round were the largest kind on the bridge that delayed the polls by 30 s: 3 of 9 to 12 kB in each 30 s. In `Release::advance_release` and `handle_fetch`, skip the fetchers of a round that does not bind the current cycle while `Transport::poll_binding_round` holds. Drop the pending fetchers when the window starts, since the next outcome replaces theirs.
 2. **A fetch takes the round's shape.** A reply for one cell repeats the whole header, so a shard costs five replies of 700 to 1,300 B. Let a device ask its collecting leader, which sends the site one list of fetchers. The site replies with one part for the shard, with long tags for those devices, through `OutcomePiece::relayed_zone`. That also replaces the forwarding of repeated records and its budget. It needs a new item, and so a link version.
 3. **One boot does not cost one batch.** A shard still sends about 25 batches in a cycle of restarts, and the storing leader copies each to two or three signers: 52 of 235 kB in cycle 4 of 509, and 23 kB more of confirmations. Let every shard close its unpolled batches at the same few times of a cycle while it is congested, as `flush_time` does for streams. The storing leader then passes on only the batches that its next draft selects.
-4. **Fewer extra rounds.** Each costs about 5 kB at the busiest relays, and 0.7 MB more in the mesh if it floods a configuration. The proposer's budget measures its own airtime, and the bottleneck is usually elsewhere. Let each summary carry its region's queueing delay, and admit a round only while all of those are short.
+4. **Fewer extra rounds.** [A plain limit has failed](cold-starts.md) since. Each costs about 5 kB at the busiest relays, and 0.7 MB more in the mesh if it floods a configuration. The proposer's budget measures its own airtime, and the bottleneck is usually elsewhere. Let each summary carry its region's queueing delay, and admit a round only while all of those are short.
 5. **Withdrawals once in a cycle.** They are now half of the reports, at about 80 messages each. An author should withdraw at once only the first time in a cycle, and otherwise once after the binding round and once a round timeout before the window. [A rule of that kind](link-state.md#rejected) saved 6% of the reports, and was not adopted.
 6. **Replacements that know the links.** In 11413, a dead site was replaced by devices 40 hops from the other sites, since the selection sees only who is absent. No budget makes such a cycle timely. The proposer's [survey](relocation.md) has the failed links, and should constrain `select_site`. [Since then](link-state.md#adopted), a collecting site stays in its shard, and one wave of probes covers an island. Reported links still steer no selection.
 7. **The late cycles without congestion** wait for notices and late regions. Final cutoffs gained under 3 points in an earlier experiment, and left the devices of a dead collecting leader absent, so they were not repeated.

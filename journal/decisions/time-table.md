@@ -47,6 +47,54 @@ In cycle 2, half of the shards had arrived at 2.7 s. The whole mesh then waited 
 2. The tail of a healthy round is short. Spreading work gains little.
 3. At the few busy relays, the number of frames decides, and not their bytes.
 
+## The same cycles at commit 5de1301b
+
+That commit has the [cutoffs](cutoffs.md), the [smaller way down](way-down-bytes.md), and the work on [links](link-recovery.md), [replacements](link-state.md) and [starts](cold-starts.md). Its simulated submissions take 20 to 100 ms. The table's program starts the mesh early, as before.
+
+| phase | units | half | 90% | last | long tail | all devices, % | the 1% that send most, % | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| record at its collecting site | 3,866 devices | -8.9 | -1.1 | 3.0 | 4.0 | | | A reading that was stored 10 ms after the window, which now counts, and lost frames. |
+| shard batch at its storing site | 65 shards | 2.3 | 4.0 | 8.4 | 4.3 | 0.2 / 0.6 / 0.0 / 4.0 | 4.5 / 13 / 0.0 / 52 | A fault: on the critical path, one vote took 3.5 s for one hop. |
+| batch at its computing site | 8 regions | 4.9 | 7.4 | 7.4 | 0 | 0.1 / 0.2 / 0.0 / 0.9 | 2.9 / 7.0 / 0.0 / 29 | Waiting for that shard. |
+| summary at the root | 8 regions | 6.9 | 9.0 | 9.0 | 0 | 0.0 / 0.1 / 0.0 / 0.3 | 2.2 / 6.2 / 0.0 / 29 | The same region. |
+| proposal | 1 | | | 9.3 | | 0.0 / 0.1 / 0.0 / 0.5 | 4.2 / 7.3 / 0.0 / 43 | |
+| the first device has settled | 1 | | | 14.7 | | 0.1 / 1.0 / 0.0 / 3.8 | 1.1 / 13 / 0.0 / 38 | Waiting for others: the votes take 3.2 s. |
+| all stages settled | 3,637 devices | **17.1** | **18.2** | **20.1** | **2.0** | 2.1 / 2.9 / 0.1 / 12 | 2.4 / 18 / 0.1 / 56 | More hops: 22 to its storing site, and 36 from there. |
+| **the window's end to the 90%** | | | 18.2 | | | 0.5 / 1.0 / 0.0 / 4.5 | 2.4 / 8.2 / 0.0 / 30 | |
+| **the limit** | | | | **5.1** | | | | |
+
+**This healthy cycle is no faster than before.** The gains are under faults, where no level waits for a straggler any longer:
+
+| `mixed`, seed 61010 | last shard batch | proposal | half of the devices | 90% | busiest 1%, up to the 90% |
+| --- | --- | --- | --- | --- | --- |
+| cycle 0 | 8.8 | 11.3 | 19.0 | 21.2 | 2.9 / 13 / 0.0 / 70 |
+| cycle 2 | 4.7 | 9.1 | 18.4 | 20.3 | 0.9 / 11 / 0.0 / 68 |
+
+In cycle 1, the proposal came at 9.0 s and half had settled at 19.4 s. Over a tenth got their answers minutes later, in a cycle in which even a flood took 270 s.
+
 ## 4,000 real agents
 
 One machine cannot answer how long a cycle of 4,000 real agents takes: they need 22 GB and about 20,000 threads, and would share a scheduler. The question for eight machines of 4 cores is whether late readings, the inference of contention and the polls of the clocks still cost what they did at f040e541, and what else makes real agents slower than simulated ones.
+
+The runs are `valley` on the `ideal` medium with cycles of 75 s, and 500 agents on each machine. Traffic went through tunnels on those cores, and the machines' speeds vary. Neither checker found a violation, and each cycle took one round.
+
+| commit, seed | cycle | the first device | half | 90% | last | long tail |
+| --- | --- | --- | --- | --- | --- | --- |
+| f47fcec8, 90001 | 0 | 7.8 | 9.4 | 10.5 | 11.8 | 1.3 |
+| | 1 | 7.0 | 8.3 | 9.3 | 10.7 | 1.4 |
+| | 2 | 6.8 | 8.3 | 9.5 | 11.7 | 2.2 |
+| 5de1301b, 90002 | 0 | 10.2 | 11.8 | 12.7 | 13.8 | 1.1 |
+| | 1 | 7.9 | 9.6 | 10.4 | 11.4 | 1.0 |
+| | 2 | 6.7 | 8.3 | 9.0 | 9.9 | 0.9 |
+
+An independent measurement of f040e541 on another seed had 29 to 44 s in warm cycles, and up to 48 s in the first. That commit was not run again on these machines.
+One frame needs 2.5 s to cross the first mesh without any loss, so a warm cycle takes about 4.5 times the limit. In the first 10 s of the last cycle, the machines computed for 22%, waited for the disk for 0.3%, lost 2.7% to the hypervisor, and were idle for 75%.
+
+## What stands in the way
+
+- **The healthy round is a serial chain of about 100 hops.** The slowest device's path above has 101, in 17 steps, against about 75 for one crossing of the mesh. At 0.2 s a hop that is 20 s. To reach twice the limit, a hop would have to cost 0.1 s, or the chain would have to lose the detours through the storing sites.
+- **A hop's time is collisions between hidden senders.** [About 30 link rules](link-recovery.md) gained nothing in whole runs. A chain is within 1.4 times its limit, and a merge point is five times below its own.
+- **The way down takes about 12 s at 4,000 devices,** and [its steps are serial for safety](way-down-bytes.md#what-stands-in-the-way).
+- **A mesh's first cycle** takes 25 to 45 s at 4,000 devices, now that the simulator [starts it as the launcher does](cold-starts.md). That cycle decides every case that is judged by its worst one.
+- **A failover repeats the dead leader's work,** which [adds 9 to 20 s](link-state.md#what-stands-in-the-way). The death of the busiest relay in a first cycle added 11 to 37 s on five seeds.
+- **Jacobi was not changed.** At 1,000 devices, five exchanges between shards take 13 s, and its check crosses the center again in 10 s. On seed 61001, the default took 39.6 and 36.3 s at cc3574b1. Overlaps of 8 and 14 took 3 to 6 s longer, and `block_jacobi` 38.4 and 38.7 s.
