@@ -204,7 +204,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [suspension_undone_across_floor](fleet/suspension_undone_across_floor.md): One `suspend` undid another across a fleet change
 - [switch_drops_binding_answer](fleet/switch_drops_binding_answer.md): A switch dropped the cycle's binding answer
 - [switch_erases_subscriptions](fleet/switch_erases_subscriptions.md): A manifest switch erased subscriptions and `last_settled`
-- [switch_outruns_manifest](fleet/switch_outruns_manifest.md): The mesh switched before a manifest had spread (**open**)
+- [switch_outruns_manifest](fleet/switch_outruns_manifest.md): The mesh switched before a manifest had spread
 - [switch_restarts_absence_timeout](fleet/switch_restarts_absence_timeout.md): A switch restarted the absence timeout
 - [switch_signs_under_second_boot](fleet/switch_signs_under_second_boot.md): A site leader was missing after a switch
 - [theft_refills_allotment](fleet/theft_refills_allotment.md): A plan after a theft refilled the allotments (`theft_refills_allotment`)
@@ -231,6 +231,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [absent_device_unbilled](ledger/absent_device_unbilled.md): An absent device's water was not billed
 - [backlog_export_exits_with_0](ledger/backlog_export_exits_with_0.md): An export exited with 0 while a device still had a backlog
 - [concluding_iteration_not_recorded](ledger/concluding_iteration_not_recorded.md): A power failure at the end of an iteration lost the cycle
+- [converted_receipts_never_replicated](ledger/converted_receipts_never_replicated.md): A report from before an upgrade never showed its second copy
 - [dead_device_billed](ledger/dead_device_billed.md): A device that failed in the input window was billed
 - [eased_gap_tests](ledger/eased_gap_tests.md): Five tests that were eased when ended cycles stopped binding
 - [endless_health_pages](ledger/endless_health_pages.md): A corrupt holder could keep the recorder fetching health reports
@@ -266,6 +267,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [restored_ledger_not_corrected](ledger/restored_ledger_not_corrected.md): A running recorder did not correct a restored ledger again
 - [retired_device_never_billed](ledger/retired_device_never_billed.md): A device that was retired while it was cut off was never billed
 - [retired_device_unbilled](ledger/retired_device_unbilled.md): A device that was retired while the recorder was down was unbilled
+- [retired_pair_never_billed](ledger/retired_pair_never_billed.md): Two devices that were retired while cut off together were never billed
 - [rollback_breaks_ledger](ledger/rollback_breaks_ledger.md): A rollback made genuine cycles invalid, and stopped `record`
 - [rotation_unbills_retired_device](ledger/rotation_unbills_retired_device.md): After a key rotation, a retired device's reports were refused
 - [silent_device_fails_verify](ledger/silent_device_fails_verify.md): One failed device made `export` and `verify` exit with 3 for good
@@ -278,6 +280,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [verify_partial_index](ledger/verify_partial_index.md): `verify` passed an index that doubled the export
 - [verify_shadowed_pragma](ledger/verify_shadowed_pragma.md): `verify` passed rewritten allocations
 - [withheld_report_blocks_export](ledger/withheld_report_blocks_export.md): A replica that withheld a listed report kept every export incomplete
+- [wrong_mesh_time_moves_right_dates](ledger/wrong_mesh_time_moves_right_dates.md): A wrong mesh time moved outage water that had the right date
 
 ## links
 
@@ -297,6 +300,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [interest_flood_seeds](links/interest_flood_seeds.md): Partly open: the test of interest floods fails on other seeds (**open**)
 - [jitter_taken_for_contention](links/jitter_taken_for_contention.md): Scheduling jitter is taken for contention
 - [link_reports_expire](links/link_reports_expire.md): An hour after a device died, the mesh forgot it for good
+- [missing_retries_still_slow](links/missing_retries_still_slow.md): Rounds of real agents stay slow where declared MAC retries do not take place
 - [outdated_report_isolates_device](links/outdated_report_isolates_device.md): A connected device took the mesh for unreachable
 - [recreated_interface_receives_nothing](links/recreated_interface_receives_nothing.md): An idle agent received nothing after its interface was created again
 - [route_fan_out_exhausts_memory](links/route_fan_out_exhausts_memory.md): One message made a distant agent allocate 1.6 GiB
@@ -358,6 +362,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [respelled_farm_drops_cap](planner/respelled_farm_drops_cap.md): Respelling a farm dropped the cap that was set for it
 - [second_allocation_refills_allotment](planner/second_allocation_refills_allotment.md): A second allocation stage refilled every allotment of the first
 - [second_caps_file_refusal](planner/second_caps_file_refusal.md): A plan with two caps files was refused
+- [set_option_check_has_gaps](planner/set_option_check_has_gaps.md): The check of an omitted `--set` refused its own remedy, and missed two cases
 - [storage_heading_drops_transient](planner/storage_heading_drops_transient.md): Another heading for the storage made a transient aquifer steady
 - [summary_size_underestimated](planner/summary_size_underestimated.md): `plan` accepted built-in statistics that stop all rounds
 - [unrelated_file_blocks_plan](planner/unrelated_file_blocks_plan.md): An unrelated workbook blocked a plan
@@ -450,10 +455,12 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [distant_voters](rounds/distant_voters.md): The proposer waited for voters 35 hops away while nearer ones were idle
 - [dropped_stream_not_polled](rounds/dropped_stream_not_polled.md): A poll skipped a device whose latest record was dropped with a stream
 - [earlier_boot_displaces_record](rounds/earlier_boot_displaces_record.md): An emptied leader stayed `catching_up` for a round timeout (fixed)
+- [earlier_records_count_as_presence](rounds/earlier_records_count_as_presence.md): A full poll counts records from before a cut as presence (**open**)
 - [emptied_leader_fetches_deleted_table](rounds/emptied_leader_fetches_deleted_table.md): An emptied leader waited for a table that nobody held
 - [extra_round_settles_without_quorum](rounds/extra_round_settles_without_quorum.md): An extra round settled on a side without the quorum
 - [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
+- [first_cutoff_misses_deadline](rounds/first_cutoff_misses_deadline.md): The first cycle's longer cutoff let one late shard delay a small mesh
 - [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
 - [forecast_goes_to_failed_proposer](rounds/forecast_goes_to_failed_proposer.md): The forecasts went to a proposer that had failed
 - [forged_ballot_diverts_votes](rounds/forged_ballot_diverts_votes.md): A forged ballot could divert votes (**open** for long requests)
@@ -473,6 +480,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [leader_exhausts_table_limit](rounds/leader_exhausts_table_limit.md): A leader's restarts during an outage delayed the recovery
 - [leftover_batch_delays_the_next_poll](rounds/leftover_batch_delays_the_next_poll.md): A batch without a round delayed the next scheduled round
 - [lost_demands](rounds/lost_demands.md): A stored input got no round in time (fixed)
+- [members_wait_for_each_others_table](rounds/members_wait_for_each_others_table.md): Two new members waited for each other's table, and their region got no outcome
 - [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
 - [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
 - [one_device_holds_shard](rounds/one_device_holds_shard.md): One device made its collecting leader hold every record of the shard
@@ -499,6 +507,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [returning_link_repeats_every_shard_batch](rounds/returning_link_repeats_every_shard_batch.md): A returning link made every shard repeat its batches
 - [reuse_hides_lost_region](rounds/reuse_hides_lost_region.md): Fixed: a reused summary delayed the report of a lost region
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
+- [rolling_restart_misses_reading](rounds/rolling_restart_misses_reading.md): A reading missed the binding round after a rolling restart (**open**)
 - [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round
 - [second_reading_lost](rounds/second_reading_lost.md): A binding round counted the first of two readings of its window (**open**)
 - [site_needs_corrupt_member](rounds/site_needs_corrupt_member.md): One corrupt site member got honest devices suspended (fixed) (**open**)
@@ -515,6 +524,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [two_races_after_a_failover](rounds/two_races_after_a_failover.md): Two races made a recovery miss the deadline
 - [two_sites_lost](rounds/two_sites_lost.md): The loss of two sites of the only region stopped the mesh (**open**)
 - [unbounded_operands](rounds/unbounded_operands.md): Honest members passed on a corrupt member's oversized values
+- [unchanged_entry_hides_new_boot](rounds/unchanged_entry_hides_new_boot.md): A restarted device waited for up to 47 s, since an unchanged entry has no tag
 - [undecided_tables_fill_state](rounds/undecided_tables_fill_state.md): The tables of an undecided round filled the stored state
 - [unprotected_views_stop_decision](rounds/unprotected_views_stop_decision.md): A corrupt proposer and a dead one stopped all decisions
 - [view_change_waits](rounds/view_change_waits.md): The council protected a view that nobody would finish (partly fixed)
@@ -611,6 +621,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 
 - [K65_rotated_key_activates](upgrades/K65_rotated_key_activates.md): A rotated-out operator key activated a release (K65)
 - [K66_neighbor_offers_earlier_release](upgrades/K66_neighbor_offers_earlier_release.md): A neighbor made a wiped device run an earlier release (K66)
+- [correction_deletes_current_release](upgrades/correction_deletes_current_release.md): A restart during the correction of a bad release ran the installed executable
 - [delayed_quota_overrides_later_one](upgrades/delayed_quota_overrides_later_one.md): Every value of release 0.4.0 had the same version
 - [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): An earlier build of 0.4.0 takes a newer state for damage
 - [full_disk_blocks_activation](upgrades/full_disk_blocks_activation.md): A full disk kept an activation from the devices behind it

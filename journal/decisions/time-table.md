@@ -26,7 +26,7 @@ Its first cycle took 19.6, 21.4 and 24.7 s, with the proposal at 10.5 s. The fir
 A result that is certified in one location needs a way in and a way out, which is two half floods only if every step lies on a shortest path. The round takes **3.8 times the limit**, and a first cycle 4.3 to 6 times.
 Neither the processors nor the radios' bit rate is the limit: the busiest 1% compute for 0.4 s and send for 1.5 s of those 18 s.
 
-**What they wait for.** The average device has nothing to send for 95% of the time, and even the busiest for 69%. So the coordination decides. The slowest device's path has 89 hops in 15 steps, at 0.2 s for each hop, where a flood needs 0.07 s.
+**What they wait for.** The average device has nothing to send for 95% of the time, and even the busiest for 69%. So the coordination decides. The slowest device's path has 104 hops in 19 steps, at 0.19 s for each hop, where a flood needs 0.07 s.
 A busy device holds unacknowledged bytes nearly four times as long as it sends, so most of a hop is waiting after collisions.
 
 ## With faults
@@ -92,7 +92,7 @@ One frame needs 2.5 s to cross the first mesh without any loss, so a warm cycle 
 
 ## What stands in the way
 
-- **The healthy round is a serial chain of about 100 hops.** The slowest device's path above has 101, in 17 steps, against about 75 for one crossing of the mesh. At 0.2 s a hop that is 20 s. To reach twice the limit, a hop would have to cost 0.1 s, or the chain would have to lose the detours through the storing sites.
+- **The healthy round is a serial chain of about 100 hops.** The slowest device's path above has 110, in 19 steps, against about 75 for one crossing of the mesh. At 0.18 s a hop that is 20 s. To reach twice the limit, a hop would have to cost 0.1 s, or the chain would have to lose the detours through the storing sites.
 - **A hop's time is collisions between hidden senders.** [About 30 link rules](link-recovery.md) gained nothing in whole runs. A chain is within 1.4 times its limit, and a merge point is five times below its own.
 - **The way down takes about 12 s at 4,000 devices,** and [its steps are serial for safety](way-down-bytes.md#what-stands-in-the-way).
 - **A mesh's first cycle** takes 25 to 45 s at 4,000 devices, now that the simulator [starts it as the launcher does](cold-starts.md). That cycle decides every case that is judged by its worst one.
