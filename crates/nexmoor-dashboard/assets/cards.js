@@ -1,5 +1,6 @@
 // The card of the selected device or farm.
 
+import { createBalanceTable } from "./allotments.js";
 import {
   createButton,
   createChips,
@@ -16,7 +17,7 @@ import {
   renderIfChanged,
 } from "./dom.js";
 import { createDeviceHealth } from "./health.js";
-import { DEVICE_LISTS } from "./panel.js";
+import { DEVICE_LISTS, listFarmNodes } from "./panel.js";
 import { STATES } from "./symbols.js";
 
 const RELEASE_TEXTS = {
@@ -36,8 +37,8 @@ export class Card {
    * `onSelect` takes `{ node }`, `{ farm }` or, for no selection, `{}`. `onFault(command)` injects a fault,
    * and `onReport(farm)` lists a farm's cycles.
    */
-  constructor(mesh, neighbors, { onSelect, onFault, onReport }) {
-    Object.assign(this, { mesh, neighbors, onSelect, onFault, onReport });
+  constructor(mesh, neighbors, allotments, { onSelect, onFault, onReport }) {
+    Object.assign(this, { mesh, neighbors, allotments, onSelect, onFault, onReport });
     this.waterUnit = mesh.stages[mesh.allocation_stage]?.unit;
   }
 
@@ -81,16 +82,15 @@ export class Card {
       title,
       (snapshot[key] ?? []).filter((node) => devices[node].group === name),
     ]);
-    renderIfChanged(this.#section, [name, water, lists], () => [
+    const nodes = listFarmNodes(this.mesh, name);
+    const groups = this.allotments.listGroups(snapshot, nodes);
+    renderIfChanged(this.#section, [name, water, lists, groups], () => [
       this.#createHeading(createElement("bdi", {}, formatFarm(name))),
-      createElement(
-        "div",
-        { className: "muted" },
-        `Devices: ${formatCount(devices.filter(({ group }) => group === name).length)}`,
-      ),
+      createElement("div", { className: "muted" }, `Devices: ${formatCount(nodes.length)}`),
       this.#createWaterLine(water?.released ?? null, ""),
       createVolumeLine(water?.volumes, this.waterUnit),
       water?.unknown_count > 0 ? createElement("p", {}, formatUnknownWater(water, this.waterUnit)) : null,
+      createBalanceTable(groups),
       this.waterUnit === undefined
         ? null
         : createChips([createButton("This farm's water by cycle", () => this.onReport(name))]),
@@ -121,13 +121,14 @@ export class Card {
     const cutNeighbors = snapshot.cut_links.filter((link) => link.includes(node)).flat();
     const [isStopped, isCorrupt] = [snapshot.stopped, snapshot.corrupt].map((nodes) => nodes.includes(node));
     const [state, water] = [snapshot.states[node], snapshot.water?.devices[node]];
-    const rows = snapshot.stages.map(({ values, unsettled }, index) => [
+    const rows = snapshot.stages.map(({ values, unsettled, empty }, index) => [
       formatName(mesh.stages[index].name),
-      values[node] === null || unsettled.includes(node) ? "not final" : "final",
-      formatQuantity(values[node], mesh.stages[index].unit, 6),
+      (values[node] === null ? empty.includes(node) : !unsettled.includes(node)) ? "final" : "not final",
+      empty.includes(node) ? "none" : formatQuantity(values[node], mesh.stages[index].unit, 6),
     ]);
+    const groups = this.allotments.listGroups(snapshot, [node]);
     const isExtra = snapshot.extra_round !== null;
-    const data = [node, state, water, rows, isExtra, cutNeighbors, isStopped, isCorrupt];
+    const data = [node, state, water, rows, groups, isExtra, cutNeighbors, isStopped, isCorrupt];
     renderIfChanged(this.#section, data, () => {
       const { title, color } = STATES[state];
       const badge = createElement("span", { className: "badge", style: { background: color } }, title);
@@ -139,6 +140,7 @@ export class Card {
         this.#detail,
         isExtra ? createElement("h2", {}, "Extra round, which hands out nothing") : null,
         snapshot.round && createElement("table", {}, ...rows.map((cells) => createTableRow(cells))),
+        createBalanceTable(groups),
         createElement("h2", {}, "Radio neighbors"),
         this.#createDeviceChips(this.neighbors[node]),
         ...(mesh.can_inject_faults

@@ -22,6 +22,10 @@ export class Clock {
     date.hidden = mesh.is_replay;
     getElement("time-text").hidden = !mesh.is_replay;
     date.onchange = () => date.value && this.setTime(Math.max(parseInputTime(date), 0));
+    const playback = JSON.parse(sessionStorage.getItem("playback"));
+    sessionStorage.removeItem("playback");
+    if (playback) getElement("speed").value = playback.speed;
+    this.#setPlaying(playback?.isPlaying ?? false);
     getElement("play").onclick = () => {
       if (this.timeS === null) this.setTime(Number(this.#slider.min));
       this.#setPlaying(this.#playedAtMs === null);
@@ -42,14 +46,18 @@ export class Clock {
   /** At speed 1, a replay runs in real time, and a ledger at one cycle a second. */
   advancePlayback() {
     if (this.#playedAtMs === null) return;
+    // The slider has no limits before the first snapshot.
+    if (this.#slider.max === "") return this.#setPlaying(true);
     const speed = Number(getElement("speed").value) * (this.mesh.is_replay ? 1 : this.mesh.period_s);
     if (this.timeS !== null)
       this.setTime(this.timeS + ((performance.now() - this.#playedAtMs) / 1000) * speed);
     this.#setPlaying(this.timeS !== null);
   }
 
-  /** Keeps the time shown across a reload, and moves it to `firstTimeS` if it is earlier. */
+  /** Keeps the playback and the time shown across a reload, and moves the time to `firstTimeS` if it is earlier. */
   saveTime(firstTimeS) {
+    const playback = { isPlaying: this.#playedAtMs !== null, speed: getElement("speed").value };
+    sessionStorage.setItem("playback", JSON.stringify(playback));
     sessionStorage.setItem("time_s", JSON.stringify(this.timeS === null ? null : Math.max(this.timeS, firstTimeS)));
   }
 

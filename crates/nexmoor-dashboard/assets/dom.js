@@ -28,8 +28,14 @@ export function renderIfChanged(element, data, buildChildren) {
   element.replaceChildren(...buildChildren().filter((child) => child !== null));
 }
 
+/** Rounds only the fraction, since a zero in place of an integer digit reads as exact. */
 export function formatNumber(value, digitCount = 5) {
-  return value === null ? "–" : value.toLocaleString("en", { maximumSignificantDigits: digitCount });
+  const options = {
+    maximumSignificantDigits: digitCount,
+    maximumFractionDigits: 0,
+    roundingPriority: "morePrecision",
+  };
+  return value === null ? "–" : value.toLocaleString("en", options);
 }
 
 export const formatName = (name) => name.replaceAll("_", " ");
@@ -53,6 +59,8 @@ export function formatTime(timeS, isReplay = false) {
   return date.toLocaleString("en", { dateStyle, timeStyle: "medium", hourCycle: "h23" });
 }
 
+export const getTimeZoneName = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
+
 /** Converts a Unix time to the value of a `datetime-local` input, in the browser's time zone. */
 export function formatInputTime(timeS) {
   const offsetS = 60 * new Date(timeS * 1000).getTimezoneOffset();
@@ -64,6 +72,8 @@ export const parseInputTime = (input) =>
   Math.max(0, input.type === "number" ? input.valueAsNumber : new Date(input.value).getTime() / 1000);
 
 export const VOLUME_KEYS = ["allocated", "delivered", "unconfirmed"];
+/** The volumes that need no recorded round. */
+export const REPORTED_KEYS = ["delivered", "unconfirmed"];
 
 /** Describes the water whose release is unknown in `sum`, or returns an empty string. */
 export function formatUnknownWater({ unknown, unknown_count }, unit) {
@@ -73,11 +83,15 @@ export function formatUnknownWater({ unknown, unknown_count }, unit) {
 }
 
 /** Returns the line with the figures that `nexmoor export` bills, or null if the source has no reports. */
-export function createVolumeLine(volumes, unit) {
+export function createVolumeLine(volumes, unit, keys = VOLUME_KEYS) {
   if (!volumes || unit === undefined) return null;
-  const parts = VOLUME_KEYS.map((key) => `${formatQuantity(volumes[key], unit, 6)} ${key}`);
-  return createElement("p", { className: "volumes" }, parts.join(", "));
+  const parts = keys.map((key) => `${formatQuantity(volumes[key], unit, 6)} ${key}`);
+  const note = volumes.recovered > 0 ? `. ${describeRecoveredVolume(volumes.recovered, unit)}` : "";
+  return createElement("p", { className: "volumes" }, parts.join(", ") + note);
 }
+
+export const describeRecoveredVolume = (volume, unit) =>
+  `${formatQuantity(volume, unit, 6)} of the delivered water come from lost reports of earlier cycles, in which they may also be unconfirmed.`;
 
 export const createButton = (text, onclick) => createElement("button", { onclick }, text);
 export const createChips = (buttons, className = "") =>

@@ -1,5 +1,6 @@
 // Loads the mesh, then polls snapshots. At most one refresh is in flight, so a slow server builds no queue.
 
+import { Allotments } from "./allotments.js";
 import { formatTimeQuery, requestJson } from "./api.js";
 import { Card } from "./cards.js";
 import { Clock, takeSavedTime } from "./clock.js";
@@ -71,12 +72,13 @@ const map = new MeshMap(
   (node) => setSelection(node === null ? {} : { node }),
   showTooltip,
 );
-const panel = new Panel(mesh, revealSelection);
+const allotments = new Allotments(mesh);
+const panel = new Panel(mesh, allotments, revealSelection);
 const farmNames = geometry.farms.map((farm) => farm.name);
 const clock = new Clock(mesh, savedTimeS, () => (state.needsRefresh = true));
 const report = new Report(mesh, farmNames, (timeS) => clock.setTime(timeS));
 const openReport = (options) => state.snapshot && report.openDialog(state.snapshot, options);
-const card = new Card(mesh, geometry.neighbors, {
+const card = new Card(mesh, geometry.neighbors, allotments, {
   onSelect: revealSelection,
   onReport: (farm) => openReport({ farm }),
   onFault: (command) =>
@@ -151,6 +153,8 @@ function renderView(snapshot, detail) {
   const [failedLinks, poorLinks] = partitionLinks(snapshot.health);
   map.updateScene({ cutLinks: [...snapshot.cut_links, ...failedLinks], poorLinks, corrupt: snapshot.corrupt });
   renderHealth(mesh, snapshot.health, revealSelection);
+  // Without a recorded round, the reports are those of an earlier cycle.
+  document.body.classList.toggle("earlier-health", snapshot.round === null);
   clock.renderSnapshot(snapshot);
   panel.renderSnapshot(snapshot);
   renderChoices();

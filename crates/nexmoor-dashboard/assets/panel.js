@@ -1,5 +1,6 @@
 // The side panel: water, the on-time history, the farms and the devices to check.
 
+import { createBalance } from "./allotments.js";
 import {
   createButton,
   createChips,
@@ -14,6 +15,7 @@ import {
   formatUnknownWater,
   getElement,
   renderIfChanged,
+  REPORTED_KEYS,
 } from "./dom.js";
 
 const MAX_LISTED_COUNT = 200;
@@ -44,6 +46,9 @@ export const formatOutcome = ({ outcome, duration_s }) =>
   OUTCOMES[outcome] +
   (duration_s === null || outcome === "failed" ? "" : `, took ${duration_s.toFixed(1)} s`);
 
+export const listFarmNodes = ({ devices }, name) =>
+  [...devices.keys()].filter((node) => devices[node].group === name);
+
 const createRow = (left, right) =>
   createElement(
     "div",
@@ -62,16 +67,17 @@ export class Panel {
   #lists = new Map();
 
   /** `onSelect` takes `{ node }` or `{ farm }`. */
-  constructor(mesh, onSelect) {
-    Object.assign(this, { mesh, onSelect, waterUnit: mesh.stages[mesh.allocation_stage]?.unit });
+  constructor(mesh, allotments, onSelect) {
+    Object.assign(this, { mesh, allotments, onSelect, waterUnit: mesh.stages[mesh.allocation_stage]?.unit });
   }
 
   renderSnapshot(snapshot) {
     const { mesh } = this;
-    this.#renderWater(snapshot.water);
+    this.#renderWater(snapshot);
+    this.allotments.renderSnapshot(snapshot);
     this.#renderRound(snapshot);
     this.#renderHistory(snapshot.history);
-    this.#renderFarms(snapshot.farms);
+    this.#renderFarms(snapshot);
     for (const [key, title] of DEVICE_LISTS) {
       if (key !== "stopped" || mesh.is_replay || mesh.can_inject_faults)
         this.#renderList(key, title, snapshot[key]);
@@ -81,15 +87,15 @@ export class Panel {
     this.#renderList("weak", "Too few links to outvote a faulty neighbor", mesh.weak);
   }
 
-  #renderWater(water) {
+  #renderWater({ water, gap_volumes }) {
     const { mesh, waterUnit } = this;
     getElement("water").hidden = waterUnit === undefined;
     document.body.classList.toggle("earlier-water", water?.is_current === false);
     getElement("water-round").textContent = water
       ? `${water.is_current ? "scheduled round" : "an earlier cycle,"} at ${formatTime(water.time_s, mesh.is_replay)}`
       : "";
-    renderIfChanged(getElement("quota"), [water?.sum, water?.quota], () => {
-      if (water === null) return ["No figure."];
+    renderIfChanged(getElement("quota"), [water?.sum, water?.quota, gap_volumes], () => {
+      if (water === null) return [createVolumeLine(gap_volumes, waterUnit, REPORTED_KEYS) ?? "No figure."];
       const { sum, quota } = water;
       const fraction = quota > 0 ? sum.released / quota : 0;
       const text = `${formatQuantity(sum.released, waterUnit, 6)} released of ${formatQuantity(quota, waterUnit, 6)}`;
@@ -152,8 +158,13 @@ export class Panel {
     );
   }
 
-  #renderFarms(farms) {
-    const hasWater = this.waterUnit !== undefined;
+  #renderFarms(snapshot) {
+    const { farms, balances } = snapshot;
+    const [hasWater, hasBalances] = [this.waterUnit !== undefined, this.mesh.allotments.length > 0];
+    const createFarmBalance = (name) => {
+      const group = this.allotments.findLimitingGroup(snapshot, listFarmNodes(this.mesh, name));
+      return group ? createBalance(group) : "";
+    };
     const createCount = (count) =>
       createElement("span", { className: count > 0 ? "alert" : "muted" }, formatCount(count));
     const createWater = (sum) =>
@@ -166,6 +177,7 @@ export class Panel {
       createTableRow([
         createButton(formatFarm(name), () => this.onSelect({ farm: name })),
         ...(hasWater ? [createWater(water)] : []),
+        ...(hasBalances ? [createFarmBalance(name)] : []),
         createCount(fault_count),
         createCount(stale_count),
       ]);
@@ -173,8 +185,9 @@ export class Panel {
     const compareFarms = (first, second) =>
       countFaults(second) - countFaults(first) ||
       first.name.localeCompare(second.name, "en", { numeric: true });
-    renderIfChanged(getElement("farms"), farms, () => [
-      createTableRow(["Farm", ...(hasWater ? ["Water"] : []), "To check", "Stale sensors"], "th"),
+    const titles = [...(hasWater ? ["Water"] : []), ...(hasBalances ? ["Balance"] : [])];
+    renderIfChanged(getElement("farms"), [farms, balances], () => [
+      createTableRow(["Farm", ...titles, "To check", "Stale sensors"], "th"),
       ...farms.toSorted(compareFarms).map(createFarmRow),
     ]);
   }

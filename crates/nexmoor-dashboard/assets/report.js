@@ -5,13 +5,16 @@ import {
   createButton,
   createElement,
   createTableRow,
+  describeRecoveredVolume,
   formatCount,
   formatFarm,
   formatInputTime,
   formatQuantity,
   formatTime,
   getElement,
+  getTimeZoneName,
   parseInputTime,
+  REPORTED_KEYS,
   VOLUME_KEYS,
 } from "./dom.js";
 import { formatOutcome } from "./panel.js";
@@ -20,6 +23,9 @@ const TIMEOUT_MS = 180_000;
 
 const sumValues = (cycles, getValue) => cycles.reduce((sum, cycle) => sum + getValue(cycle), 0);
 const listVolumeKeys = (cycles) => (cycles.some((cycle) => cycle.water?.volumes) ? VOLUME_KEYS : []);
+/** Returns null for a volume that only a recorded round can state. */
+const getVolume = ({ has_round, water }, key) =>
+  has_round || REPORTED_KEYS.includes(key) ? (water?.[key] ?? water?.volumes?.[key] ?? null) : null;
 const formatCycleCount = (count) => `${formatCount(count)} ${count === 1 ? "cycle" : "cycles"}`;
 
 export class Report {
@@ -35,6 +41,8 @@ export class Report {
       Object.assign(input, mesh.is_replay ? { type: "number", min: 0 } : { type: "datetime-local" }, {
         step: 1,
       });
+    if (!mesh.is_replay)
+      getElement("report-zone").textContent = `Times are in ${getTimeZoneName()}. An export's times and days are in UTC.`;
     const form = getElement("report-form");
     form.onchange = () => form.checkValidity() && this.#loadCycles();
     form.onsubmit = (event) => (event.preventDefault(), this.#loadCycles());
@@ -71,9 +79,15 @@ export class Report {
     const [count, allCount] = [cycles, allCycles].map((list) =>
       sumValues(list, (cycle) => cycle.cycle_count),
     );
-    const [released, unknown] = ["released", "unknown"].map((key) =>
-      sumValues(cycles, (cycle) => cycle.water?.[key] ?? 0),
-    );
+    const sumVolumes = (key) => sumValues(cycles, (cycle) => getVolume(cycle, key) ?? 0);
+    const describeSum = (key) => {
+      const isUnknown =
+        cycles.some(({ outcome }) => outcome === "unknown") &&
+        cycles.every((cycle) => getVolume(cycle, key) === null);
+      return `Total ${key}: ${isUnknown ? "unknown" : formatQuantity(sumVolumes(key), this.unit, 8)}.`;
+    };
+    const unknown = sumVolumes("unknown");
+    const recovered = sumValues(cycles, (cycle) => cycle.water?.volumes?.recovered ?? 0);
     const missingCount = sumValues(cycles, (cycle) => (cycle.outcome === "unknown" ? cycle.cycle_count : 0));
     const isRunning = cycles.some((cycle) => cycle.outcome === "running" && cycle.water === null);
     const isUncertain = cycles.some((cycle) => cycle.water?.unknown_count > 0);
@@ -81,14 +95,12 @@ export class Report {
       count === allCount
         ? `${formatCycleCount(count)}.`
         : `${formatCount(count)} of ${formatCycleCount(allCount)}.`,
-      this.unit === undefined ? "" : `Total released: ${formatQuantity(released, this.unit, 8)}.`,
+      this.unit === undefined ? "" : describeSum("released"),
       isUncertain
         ? `The release is unknown for ${unknown > 0 ? formatQuantity(unknown, this.unit, 6) : "some"} more.`
         : "",
-      ...listVolumeKeys(cycles).map((key) => {
-        const total = sumValues(cycles, (cycle) => cycle.water?.volumes?.[key] ?? 0);
-        return `Total ${key}: ${formatQuantity(total, this.unit, 8)}.`;
-      }),
+      ...listVolumeKeys(cycles).map(describeSum),
+      recovered > 0 ? `* ${describeRecoveredVolume(recovered, this.unit)}` : "",
       isRunning && this.unit !== undefined ? "The running cycle is not included." : "",
       missingCount > 0 ? `Incomplete: nothing is known of ${formatCycleCount(missingCount)}.` : "",
     ].join(" ");
@@ -110,6 +122,9 @@ export class Report {
       const { start_s, cycle_count, water } = cycle;
       const time = formatTime(start_s, mesh.is_replay);
       const unknown = water?.unknown_count > 0 ? formatQuantity(water.unknown || null, unit) : "";
+      const formatVolume = (key) =>
+        formatQuantity(getVolume(cycle, key), unit) +
+        (key === "delivered" && water?.volumes?.recovered > 0 ? "\u00a0*" : "");
       return createTableRow([
         this.hasSlider ? createButton(time, () => showCycle(start_s)) : time,
         createElement(
@@ -117,11 +132,12 @@ export class Report {
           { className: cycle.outcome === "on_time" ? "" : "alert" },
           formatOutcome(cycle) + (cycle_count > 1 ? `, ${formatCycleCount(cycle_count)}` : ""),
         ),
-        ...(unit === undefined ? [] : [formatQuantity(water?.released ?? null, unit), unknown]),
-        ...volumeKeys.map((key) => formatQuantity(water?.volumes?.[key] ?? null, unit)),
+        ...(unit === undefined ? [] : [formatVolume("released"), unknown]),
+        ...volumeKeys.map(formatVolume),
       ]);
     };
     getElement("report-total").textContent = this.#describeTotal(cycles, allCycles);
+    getElement("report-cycles").classList.toggle("has-volumes", unit !== undefined && volumeKeys.length > 0);
     getElement("report-cycles").replaceChildren(
       createTableRow(
         ["Start", "Result", ...(unit === undefined ? [] : ["Released", "Release unknown"]), ...volumeTitles],

@@ -9,4 +9,4 @@ CHROMIUM=${CHROMIUM:-$(command -v chromium)} || { echo "error: chromium is not o
 export CHROMIUM NEXMOOR="${NEXMOOR:-$target_directory/debug/nexmoor}"
 export SCREENSHOT_DIRECTORY="${SCREENSHOT_DIRECTORY:-$target_directory/dashboard-screenshots}"
 [ -d node_modules/playwright-core ] || npm ci --silent
-exec node --test --test-concurrency=2 "$@" replay.test.js cluster.test.js ledger.test.js states.test.js
+exec node --test --test-concurrency=2 "$@" replay.test.js cluster.test.js ledger.test.js states.test.js figures.test.js

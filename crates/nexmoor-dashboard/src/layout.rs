@@ -12,7 +12,9 @@ use nexmoor_plan::files::DeviceIndex;
 use nexmoor_plan::{Deployment, GroupNames};
 use serde_json::{Value, json};
 
-const MAX_NAMED_DEVICE_COUNT: usize = 5;
+use crate::allotments::Allotments;
+
+const MAX_NAME_COUNT: usize = 5;
 /// The unit that the end of a field's or stage's name stands for.
 const UNITS: [(&str, &str); 4] = [("_m3", "m³"), ("_mm", "mm"), ("_m", "m"), ("groundwater", "m")];
 
@@ -27,10 +29,20 @@ pub(crate) struct Layout {
     /// Whether times count from the start of a run, and not from the Unix epoch.
     pub is_replay: bool,
     pub index: DeviceIndex,
+    pub allotments: Allotments,
 }
 
 fn find_unit(name: &str) -> &'static str {
     UNITS.iter().find(|(suffix, _)| name.ends_with(suffix)).map_or("", |(_, unit)| unit)
+}
+
+/// Joins the first few of `names`.
+pub(crate) fn join_names(mut names: impl Iterator<Item = String>) -> String {
+    let text = Vec::from_iter(names.by_ref().take(MAX_NAME_COUNT)).join(", ");
+    match names.count() {
+        0 => text,
+        other_count => format!("{text} and {other_count} more"),
+    }
 }
 
 /// Returns each device's farm, in one spelling for each farm.
@@ -47,6 +59,7 @@ impl Layout {
         }
         let index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
         Self {
+            allotments: Allotments::new(&mesh, &index),
             mesh,
             title: title.into(),
             farms,
@@ -134,13 +147,7 @@ impl Layout {
 
     /// Names the first few of `nodes`.
     pub fn format_names(&self, nodes: &[NodeId]) -> String {
-        let names =
-            nodes.iter().take(MAX_NAMED_DEVICE_COUNT).map(|node| DeviceName::from_node(&self.mesh, *node).0);
-        let names = Vec::from_iter(names).join(", ");
-        match nodes.len().saturating_sub(MAX_NAMED_DEVICE_COUNT) {
-            0 => names,
-            other_count => format!("{names} and {other_count} more"),
-        }
+        join_names(nodes.iter().map(|node| DeviceName::from_node(&self.mesh, *node).0))
     }
 
     pub fn build_document(&self) -> Value {
@@ -172,6 +179,7 @@ impl Layout {
             "inputs": Vec::from_iter(inputs),
             "stages": Vec::from_iter(stages),
             "allocation_stage": allocation_stage,
+            "allotments": self.allotments.groups,
             "period_s": workflow.policy.period.as_secs_f64(),
             "deadline_s": workflow.policy.deadline.as_secs_f64(),
             "sparse": Vec::from_iter(mesh.get_nodes().filter(|node| mesh.get_neighbors(*node).len() < 3)),

@@ -3,6 +3,7 @@
 //! A [`Source`] yields an observation of the mesh, from which the server derives what the page shows. The page's
 //! files are compiled in, so it works offline.
 
+mod allotments;
 mod detail;
 mod health;
 mod layout;

@@ -3,15 +3,17 @@
 //! Invariant: the water belongs to one binding round, and all other values to one round, which may be a later one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use nexmoor_agent::explanation::explain_reason;
 use nexmoor_agent::types::Problem;
 use nexmoor_core::manifest::Policy;
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_ledger::GapState;
+use nexmoor_ledger::{GapState, Volumes};
 use serde::Serialize;
 
+use crate::allotments::Balances;
 use crate::health::HealthView;
 use crate::water::{Delivery, Release};
 
@@ -142,11 +144,14 @@ pub(crate) fn is_running(reason: Reason) -> bool {
 
 /// Returns whether `reason` concerns a stage as a whole, and not one device. Unlike the range of a well, that of a row does.
 pub(crate) fn is_stage_failure(reason: &Reason, has_row_ranges: bool) -> bool {
-    use Reason::{Infeasible, MissingParameter, NoContributors, NotConverged, ProcessorError, Unverified};
-    matches!(
-        reason,
+    use Reason::*;
+    match reason {
         NoContributors | MissingParameter | Infeasible | Unverified | NotConverged | ProcessorError
-    ) || (*reason == Reason::OutOfRange && has_row_ranges)
+        | UnknownValues | StatePending | StateLost | ClockBehindState => true,
+        OutOfRange => has_row_ranges,
+        CatchingUp | NoRound | InProgress | WaitingForUpstream | MissingDevices | NewerInput
+        | RoundOverdue | CorruptNeighbor | WeakTopology | NotCounted | InputConflict => false,
+    }
 }
 
 /// Why the current cycle may have no result.
@@ -182,11 +187,17 @@ pub(crate) struct Observation {
     pub failure: Option<Failure>,
     /// The water of the latest binding round.
     pub delivery: Option<Delivery>,
+    /// What the valves have reported for a cycle of which the ledger has no round.
+    pub gap_volumes: Option<Volumes>,
+    /// Before the allocation of `round`.
+    pub balances: Balances,
     /// By index in the workflow.
     pub parameters: Vec<Option<f64>>,
     pub membership: Option<Membership>,
     pub delay: Delay,
     pub cycles: BTreeMap<u64, CycleResult>,
+    /// The cycles of the on-time history for which the ledger proves that nothing was handed out.
+    pub roundless_cycles: Vec<Range<u64>>,
     /// The devices that the testbed has killed or paused.
     pub stopped: Vec<NodeId>,
     /// The devices that the testbed has corrupted, or that the observer suspects.

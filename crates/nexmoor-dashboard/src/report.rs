@@ -26,6 +26,8 @@ pub(crate) struct ReportRequest {
 struct Line {
     start_s: f64,
     cycle_count: u64,
+    /// Otherwise `water` has only what the valves have reported.
+    has_round: bool,
     outcome: Outcome,
     duration_s: Option<f64>,
     water: Option<WaterSum>,
@@ -68,6 +70,7 @@ impl Report {
         self.lines.push(Line {
             start_s: policy.get_cycle_start(cycle).as_secs_f64(),
             cycle_count: 1,
+            has_round: true,
             outcome: result.get_outcome(policy, is_current),
             duration_s: result.duration_s,
             water: delivery
@@ -80,7 +83,14 @@ impl Report {
     pub fn add_gap(&mut self, start_s: f64, cycle_count: u64, outcome: Outcome) {
         match self.lines.last_mut().filter(|line| line.outcome == outcome && line.water.is_none()) {
             Some(line) => line.cycle_count += cycle_count,
-            None => self.lines.push(Line { start_s, cycle_count, outcome, duration_s: None, water: None }),
+            None => self.lines.push(Line {
+                start_s,
+                cycle_count,
+                has_round: false,
+                outcome,
+                duration_s: None,
+                water: None,
+            }),
         }
     }
 

@@ -28,7 +28,8 @@ const MAX_BODY_BYTES: usize = 4096;
 /// The page loads nothing from elsewhere, runs no inline script and cannot be framed.
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-const ASSETS: [(&str, &str, &str); 16] = [
+const ASSETS: [(&str, &str, &str); 17] = [
+    ("/allotments.js", "text/javascript", include_str!("../assets/allotments.js")),
     ("/api.js", "text/javascript", include_str!("../assets/api.js")),
     ("/cards.js", "text/javascript", include_str!("../assets/cards.js")),
     ("/clock.js", "text/javascript", include_str!("../assets/clock.js")),

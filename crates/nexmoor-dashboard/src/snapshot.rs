@@ -6,7 +6,7 @@ use nexmoor_core::NodeId;
 use nexmoor_ledger::{GapState, is_input_stale};
 use serde_json::{Value, json};
 
-use crate::layout::Layout;
+use crate::layout::{Layout, join_names};
 use crate::observation::{CycleResult, Delay, HISTORY_CYCLE_COUNT, Observation, Outcome, State};
 
 /// Returns the cycle at `time_s`, and the seconds from the end of its input window.
@@ -55,10 +55,15 @@ fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) 
         (_, Some(CycleResult { pending_count: count @ 1.., .. })) => {
             ("running", format!("This cycle is not finished: {count} of {} devices are still computing it.", states.len()))
         }
-        (_, Some(_)) => match states.iter().filter(|state| state.needs_attention()).count() {
-            0 => ("finished", "This cycle is finished.".into()),
-            count => ("finished", format!("This cycle is finished, with {count} of {} devices to check.", states.len())),
-        },
+        (_, Some(_)) => {
+            let faults = match states.iter().filter(|state| state.needs_attention()).count() {
+                0 => String::new(),
+                count => format!(", with {count} of {} devices to check", states.len()),
+            };
+            let names = join_names(layout.allotments.list_exhausted_names(&observation.balances).map(String::from));
+            let allotments = if names.is_empty() { names } else { format!(" Allotments that are used up: {names}.") };
+            ("finished", format!("This cycle is finished{faults}.{allotments}"))
+        }
         _ if observation.is_fetching => {
             let name = layout.format_names(layout.observer.as_slice());
             ("running", format!("This cycle's result has reached device {name}. The district's figures are being fetched."))
@@ -122,6 +127,9 @@ fn list_history(layout: &Layout, observation: &Observation) -> Vec<Value> {
         let (result, is_current) = (observation.cycles.get(&cycle), cycle == current);
         let outcome = match result {
             Some(result) => result.get_outcome(policy, is_current),
+            None if observation.roundless_cycles.iter().any(|cycles| cycles.contains(&cycle)) => {
+                Outcome::NoRound
+            }
             None if is_current => Outcome::Running,
             None => Outcome::Unknown,
         };
@@ -144,8 +152,10 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
     let (states, workflow, devices) =
         (observation.list_states(), layout.get_workflow(), &observation.devices);
     let (policy, all_nodes) = (&workflow.policy, Vec::from_iter(layout.mesh.get_nodes()));
-    let get_value =
-        |stage_index: usize, node: &NodeId| devices[node.to_index()].answers.get(stage_index)?.value;
+    let get_value = |stage_index: usize, node: &NodeId| {
+        let value = devices[node.to_index()].answers.get(stage_index)?.value?;
+        layout.allotments.find_lowest_balance(&observation.balances, *node, stage_index).or(Some(value))
+    };
     let is_settled = |stage_index: usize, node: &NodeId| {
         devices[node.to_index()].answers.get(stage_index).is_some_and(|answer| answer.reason.is_none())
     };
@@ -158,6 +168,7 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
         json!({
             "settled_count": observation.round.map(|_| all_nodes.iter().filter(|node| is_settled(index, node)).count()),
             "values": Vec::from_iter(all_nodes.iter().map(|node| get_value(index, node))),
+            "empty": Vec::from_iter(all_nodes.iter().filter(|node| get_value(index, node).is_none() && is_settled(index, node))),
             "unsettled": Vec::from_iter(all_nodes.iter().filter(|node| get_value(index, node).is_some() && !is_settled(index, node))),
         })
     };
@@ -207,6 +218,8 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
         "stages": Vec::from_iter((0..workflow.stages.len()).map(build_stage)),
         "first_inputs": Vec::from_iter(devices.iter().map(|device| device.input.as_ref()?.values.first())),
         "water": water,
+        "gap_volumes": observation.gap_volumes,
+        "balances": observation.balances,
         "farms": Vec::from_iter(farms),
         "excluded": membership.map(|membership| &membership.excluded),
         "absent": membership.map(|membership| &membership.absent),

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use nexmoor_core::{NodeId, Reason, Round};
 
+use crate::allotments::Balances;
 use crate::observation::{CycleResult, Failure, Membership, StageAnswer};
 use crate::water::{DeviceWater, Release};
 
@@ -15,6 +16,7 @@ pub(super) struct RoundSummary {
     pub is_binding: bool,
     pub membership: Membership,
     pub parameters: Vec<Option<f64>>,
+    pub balances: Balances,
 }
 
 #[derive(Clone, Copy, Default)]

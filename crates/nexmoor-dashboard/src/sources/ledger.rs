@@ -1,6 +1,7 @@
 //! Observes the mesh in a ledger.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -32,6 +33,9 @@ const TIME_TOLERANCE_S: f64 = 1e-3;
 /// A cycle with its [`Ledger::count_evidence_bytes`] and [`Ledger::count_report_ranges`], which grow as its figures change.
 type CycleKey = (CycleRow, [u64; 2]);
 
+/// The last cycle of an on-time history, and the number of its recorded ones.
+type HistoryKey = (u64, usize);
+
 pub(super) struct LedgerReader {
     path: PathBuf,
     registry: Registry,
@@ -41,6 +45,8 @@ pub(super) struct LedgerReader {
     cached_cycle: Option<(CycleKey, Observation)>,
     /// The reasons of the partial devices in the on-time history, by cycle, round and those counts.
     cached_failures: BTreeMap<(u64, u64, [u64; 2]), Vec<Reason>>,
+    /// The proofs read every cycle's row, so they are repeated only for another history.
+    cached_roundless_cycles: Option<(HistoryKey, Vec<Range<u64>>)>,
     health: HealthReader,
 }
 
@@ -57,9 +63,10 @@ fn convert_water(row: &DeviceRow, stage_index: usize) -> DeviceWater {
 }
 
 fn convert_device(row: &DeviceRow) -> DeviceObservation {
-    let convert_answer = |stage_index| {
-        let value = row.get_scalar(stage_index);
-        let is_settled = value.is_some() && (row.can_act() || row.state == DeviceState::Suspended);
+    let convert_answer = |stage_index: usize| {
+        // A stage that does not apply to the device settles without any element.
+        let (value, has_result) = (row.get_scalar(stage_index), row.values[stage_index].is_some());
+        let is_settled = has_result && (row.can_act() || row.state == DeviceState::Suspended);
         StageAnswer { reason: (!is_settled).then(|| row.reason.unwrap_or(Reason::NoRound)), value }
     };
     let input = InputObservation {
@@ -99,6 +106,7 @@ impl LedgerReader {
             layout: None,
             cached_cycle: None,
             cached_failures,
+            cached_roundless_cycles: None,
             health,
         })
     }
@@ -136,7 +144,8 @@ impl LedgerReader {
         }
         let mut layout = Layout::new(mesh, &title);
         layout.observer = observer.and_then(|name| layout.index.get_node(name));
-        (self.cached_cycle, self.cached_failures, self.health) = Default::default();
+        (self.cached_cycle, self.cached_failures, self.cached_roundless_cycles, self.health) =
+            Default::default();
         self.layout.insert(Arc::new(layout)).clone()
     }
 
@@ -175,7 +184,15 @@ impl LedgerReader {
                 .chain(unlisted_water)
                 .collect(),
         });
+        let mut balances = Vec::new();
+        for (node, device) in layout.mesh.get_nodes().zip(&devices) {
+            for (stage_index, elements) in device.values.iter().enumerate() {
+                let elements = elements.as_deref().unwrap_or_default();
+                layout.allotments.insert_answer(&mut balances, node, stage_index, elements);
+            }
+        }
         let observation = Observation {
+            balances,
             round: Some(ShownRound { time_s, is_binding: true }),
             devices: devices.iter().map(convert_device).collect(),
             failure: find_recorded_failure(layout, devices.iter().filter_map(|device| device.reason)),
@@ -241,6 +258,21 @@ impl LedgerReader {
         Ok(reasons)
     }
 
+    /// Returns the cycles in `interval_s` for which the ledger proves that nothing was handed out.
+    fn list_roundless_cycles(
+        &mut self,
+        key: HistoryKey,
+        interval_s: &Range<f64>,
+    ) -> Result<Vec<Range<u64>>, LedgerError> {
+        if let Some((_, cycles)) = self.cached_roundless_cycles.as_ref().filter(|(cached, _)| *cached == key)
+        {
+            return Ok(cycles.clone());
+        }
+        let (_, gaps) = list_cycles_and_gaps(&mut self.ledger, &self.registry, interval_s)?;
+        let cycles = gaps.into_iter().filter(|gap| gap.state != GapState::NotRecorded).map(|gap| gap.cycles);
+        Ok(self.cached_roundless_cycles.insert((key, cycles.collect())).1.clone())
+    }
+
     /// Returns the on-time history up to `time_s`, with the figures of the latest cycle from `first_cycle` on. If its
     /// manifest is not that of `layout`, only its water is included.
     pub fn read_observation(
@@ -281,6 +313,9 @@ impl LedgerReader {
             self.cached_failures.insert(key, reasons);
             (result.duration_s, result.failure) = (duration_s, result.failure.take().or(failure));
         }
+        let key = (locate_cycle(layout, time_s).0, self.cached_failures.len());
+        observation.roundless_cycles =
+            self.list_roundless_cycles(key, &(time_s - history_s..time_s.next_up()))?;
         let health = self.health.read_view(
             &mut self.ledger,
             layout,
@@ -321,7 +356,12 @@ impl LedgerReader {
         // A test cluster shifts its clocks by less than a period.
         let is_ahead = end_s > get_unix_time() + layout.mesh.get_policy().period.as_secs_f64();
         let delay = if is_live && is_ahead { Delay::ClockMismatch } else { delay };
-        let observation = self.read_observation(&layout, time_s, first_cycle)?;
+        let mut observation = self.read_observation(&layout, time_s, first_cycle)?;
+        if let Delay::Gap(_) = delay {
+            for device in self.ledger.read_unrecorded_cycle(cycle)? {
+                *observation.gap_volumes.get_or_insert_default() += device.volumes;
+            }
+        }
         let (interval_s, last_recorded_s) =
             (Some([first_s, end_s]), Some(last_s).filter(|last_s| *last_s < time_s));
         Ok((layout, Observation { interval_s, last_recorded_s, delay, ..observation }))

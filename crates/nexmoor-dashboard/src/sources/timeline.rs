@@ -9,6 +9,7 @@ use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
 
 use super::binding::{BindingRound, RoundSummary};
 use crate::DashboardError;
+use crate::allotments::Allotments;
 use crate::layout::Layout;
 use crate::observation::{
     CycleResult, Delay, DeviceObservation, Failure, HISTORY_CYCLE_COUNT, InputObservation, Membership,
@@ -65,6 +66,7 @@ pub(super) struct Timeline {
     /// By the index of the cycle in the run.
     cycles: BTreeMap<usize, BindingRound>,
     allocation_stage: Option<usize>,
+    allotments: Allotments,
     has_row_ranges: bool,
     keeps_past: bool,
     /// The time of the latest event.
@@ -120,6 +122,7 @@ impl Timeline {
             rounds: BTreeMap::new(),
             cycles: BTreeMap::new(),
             allocation_stage: find_allocation_stage(layout.get_workflow()),
+            allotments: layout.allotments.clone(),
             has_row_ranges: layout.has_row_ranges(),
             keeps_past,
             end_s: 0.0,
@@ -204,7 +207,11 @@ impl Timeline {
                     suspended: answer.suspended.to_vec(),
                 },
                 parameters: answer.parameters.clone(),
+                balances: Vec::new(),
             });
+            if let Some(elements) = answer.value.as_ref().filter(|_| reason.is_none()) {
+                self.allotments.insert_answer(&mut summary.balances, node, answer.stage_index, elements);
+            }
             summary.time_s = summary.time_s.min(time_s);
             if let Some(cycle) = binding_cycle {
                 let create_round = || BindingRound::new(round, summary.clone(), self.devices.len());
@@ -348,7 +355,8 @@ impl Timeline {
             self.explain_failure(layout, *round, &mut observation.failure);
             observation.round =
                 Some(ShownRound { time_s: epoch_s + summary.time_s, is_binding: summary.is_binding });
-            observation.parameters = summary.parameters.clone();
+            (observation.parameters, observation.balances) =
+                (summary.parameters.clone(), summary.balances.clone());
         }
         let latest_cycle = first_cycle + known_rounds.clone().next().map_or(0, |(index, _)| *index as u64);
         if latest_cycle + 1 < locate_cycle(layout, observation.time_s).0 {

@@ -15,7 +15,8 @@ pub struct GroupLimit<'a> {
     pub resets: Option<&'a str>,
     /// The name of an allotment's group.
     pub label: Option<&'a str>,
-    devices: Vec<&'a Device>,
+    /// The group's devices.
+    pub devices: Vec<&'a Device>,
 }
 
 impl GroupLimit<'_> {
