@@ -279,6 +279,35 @@ fn records_a_cycle_during_which_all_devices_have_restarted() {
 }
 
 #[test]
+fn no_holder_states_a_duration_beyond_the_last_device() {
+    let scenario =
+        generate_scenario(&GenerateOptions { delay_ms: Some(30.0), ..build_options(18, 1) }).unwrap();
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(60.0);
+    let mut times_s = BTreeMap::new();
+    for event in simulation.get_history() {
+        if let HistoryEvent::Answer(answer) = event
+            && answer.is_settled()
+            && answer.binding_cycle.is_some()
+        {
+            times_s.entry((answer.node, answer.stage_index)).or_insert(answer.time_s);
+        }
+    }
+    let max_duration_s = times_s.into_values().fold(0.0, f64::max) - scenario.get_input_window_s();
+    let sites = simulation.get_mesh().get_first_configuration().regions[0].clone();
+    for (index, holder) in sites.list_members().into_iter().enumerate() {
+        let file = TemporaryLedger::new();
+        let end_s = 70.0 + 10.0 * index as f64;
+        SimulatedAgent::new(&mut simulation, holder).record_until(&mut file.create_recorder(), end_s);
+        let duration_s = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap()[0].duration_s.unwrap();
+        assert!(
+            duration_s < max_duration_s + 0.1,
+            "{holder:?}: {duration_s} s; the last device took {max_duration_s} s"
+        );
+    }
+}
+
+#[test]
 fn a_restart_of_some_holders_does_not_lengthen_the_recorded_duration() {
     let scenario = build_scenario(36, 1, &[]);
     let planned = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().clone();

@@ -223,7 +223,10 @@ impl RoundCapture {
             if computation.evaluator.is_complete() {
                 // After a restart the member may be recomputing a result that the devices have long had.
                 let has_followed_round = start_s <= computation.snapshot.header.inputs_fixed_s;
-                parts.extend(round.encode_parts(has_followed_round.then_some(time)));
+                // A member that does not lead may finish its own computation after the outcome has reached its device.
+                let arrival = runtime.transport.find_completion_time(round.cycle).unwrap_or(environment.now);
+                let finish_time = time.saturating_sub(environment.now - arrival);
+                parts.extend(round.encode_parts(has_followed_round.then_some(finish_time)));
             } else {
                 parts.extend(round.encode_provisional_parts(computation));
             }
