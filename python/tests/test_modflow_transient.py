@@ -189,17 +189,30 @@ def test_a_model_that_changes_by_itself_is_refused(tmp_path: Path, name: str) ->
     assert numpy.ptp(model.output.head().get_alldata(), axis=0).max() > TOLERANCE_M
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: the state forgets that it has left its range"
-)
-def test_known_issue_heads_that_return_to_their_range_keep_the_error_of_the_excursion(tmp_path: Path) -> None:
-    basin, heads_m = Basin(top_m=19.8), None
-    aquifer = basin.import_aquifer(tmp_path / "model")
-    rates = numpy.repeat([[200.0], [200.0], [0.0]], len(WELL_CELLS), axis=1)
-    for row in rates:
+def measure_settled_error_m(basin: Basin, directory: Path) -> float:
+    """Returns the largest error of a well's head while no row has an excess, after 20 steps at three times the valid rate."""
+    aquifer, rates = basin.import_aquifer(directory / "model"), numpy.ones((STEP_COUNT, len(WELL_CELLS)))
+    rates *= 3 * find_largest_scale(aquifer, rates) * (numpy.arange(STEP_COUNT)[:, None] < 20)
+    model = basin.write_model(directory / "reference", rates)
+    assert model.simulation.run_simulation(silent=True)[0]
+    expected = model.output.head().get_alldata()[-STEP_COUNT:, -1, *numpy.transpose(WELL_CELLS)]
+    heads_m, excesses_m, errors_m = None, numpy.zeros(len(aquifer.cells)), []
+    for row, expected_m in zip(rates, expected, strict=True):
         heads_m = aquifer.compute_heads_m(dict(enumerate(STEP_DAYS * row)), heads_m)
-    model = basin.write_model(tmp_path / "reference", rates)
-    model.simulation.run_simulation(silent=True)
-    errors_m = abs(heads_m - [model.output.head().get_alldata()[-1][cell] for cell in aquifer.cells])
-    minimums, maximums = aquifer.valid_heads_m.T
-    assert errors_m.max() < TOLERANCE_M or ((heads_m < minimums) | (heads_m > maximums)).any()
+        excesses_m = heads_m + excesses_m - numpy.clip(heads_m + excesses_m, *aquifer.valid_heads_m.T)
+        if abs(excesses_m).max() < 1e-9:
+            errors_m.append(abs(heads_m[[well.row for well in aquifer.wells]] - expected_m).max())
+    assert len(errors_m) > 40
+    return float(max(errors_m))
+
+
+@pytest.mark.parametrize("name", ["heads_above_the_top", "sill", "new_storage"])
+def test_heads_without_an_excess_are_within_the_tolerance_after_an_excursion(
+    tmp_path: Path, name: str
+) -> None:
+    assert measure_settled_error_m(BASINS[name][0], tmp_path) < TOLERANCE_M
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a dry cell has no storage")
+def test_known_issue_heads_that_have_been_below_the_bottom_keep_an_error(tmp_path: Path) -> None:
+    assert measure_settled_error_m(BASINS["confined_layers_above_the_heads"][0], tmp_path) < TOLERANCE_M

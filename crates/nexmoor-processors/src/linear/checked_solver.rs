@@ -3,6 +3,7 @@
 //! The Jacobi methods check the ranges together with their residual. A direct phase yields its values only once it has
 //! ended, so a further phase follows: its query is that result, and each cell's detail is what its devices get.
 
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -79,8 +80,12 @@ impl<T: Real> Algorithm for CheckedSolve<T> {
                 self.solver.solve_cell(context.mesh, method, cell, &Vec::from_iter(&reduction.detail));
             (reduction, values.unwrap_or_default())
         };
-        let violation =
-            self.ranges.find_violation(self.solver.system.get_zone_rows(context.mesh, cell).zip(values));
+        let system = &self.solver.system;
+        let excesses = BTreeMap::from_iter(members.iter().flat_map(|member| system.list_excesses(member)));
+        let values = system.get_zone_rows(context.mesh, cell).zip(values);
+        let violation = self
+            .ranges
+            .find_violation(values.map(|(row, value)| (row, value + excesses.get(&row).unwrap_or(&0.0))));
         append_violation(&mut reduction.upward, violation);
         Ok(reduction)
     }

@@ -1,8 +1,8 @@
 //! The storage term, which makes a solve one backward Euler step: `storage * (x - previous x) + matrix * x = right-hand side`.
 //!
 //! A device's state is the value of each of its rows, and then each row's **deferred** term: the varying part of a binding
-//! round without a result, which the next step applies. A cell's result carries the values beside its
-//! devices' answers.
+//! round without a result, which the next step applies. The rows' [excesses](super::valid_range) may follow. A cell's result
+//! carries the values beside its devices' answers.
 
 use alloc::collections::BTreeMap;
 use alloc::format;
@@ -21,6 +21,7 @@ use nexmoor_core::{Mesh, NodeId, ZoneId};
 use super::solver::decode_result;
 use super::step_schedule::get_step_length;
 use super::system::System;
+use super::valid_range::ValidRanges;
 
 pub(super) const STORAGE_KEY: &str = "storage";
 /// The share of the tolerance that one step's rounding or iteration may take, since the errors of the steps add up.
@@ -43,6 +44,8 @@ pub(super) struct Storage {
     pub max_rate: f64,
     /// A step multiplies the largest error of the values by at most this, if the matrix is diagonally dominant.
     contraction: f64,
+    /// The ranges, if the state holds the rows' excesses.
+    excess_ranges: Option<ValidRanges>,
 }
 
 /// Returns the share of the tolerance that one time step aims at.
@@ -128,6 +131,8 @@ impl Storage {
             initial,
             max_rate,
             contraction,
+            excess_ranges: ValidRanges::read(settings, row_count as u32)?
+                .filter(|ranges| ranges.has_excesses),
         }))
     }
 
@@ -160,7 +165,9 @@ impl Storage {
     /// the rounding of the diagonal, and the error that [`System::replace_values`] has appended to the elements.
     pub fn compute_terms(&self, system: &System, member: &Member<'_>) -> Vec<Bounded> {
         let (values, deferred) = self.split_elements(system, member);
-        let error_index = values.len() + system.get_device_rows(member.node).len();
+        let error_index = values.len()
+            + system.get_device_rows(member.node).len()
+            + system.list_excess_rows(member.node).count();
         let error = member.stored.get_elements(self.stage_index).get(error_index).copied().unwrap_or(0.0);
         let mut values = values.iter().copied();
         let compute_term = |(&row, deferred): (&u32, f64)| {
@@ -207,12 +214,30 @@ impl System {
         self.get_device_rows(node).iter().copied().filter(|row| self.is_solution_row(*row))
     }
 
-    /// Returns the elements of `node` after a step, given the `elements` of its cell.
+    fn get_excess_ranges(&self) -> Option<&ValidRanges> {
+        self.storage.as_ref()?.excess_ranges.as_ref()
+    }
+
+    /// Returns the rows of `node` whose excesses are in its state.
+    fn list_excess_rows(&self, node: NodeId) -> impl Iterator<Item = u32> {
+        let row_count = self.get_excess_ranges().map_or(0, |_| self.get_original_row_count());
+        self.list_state_rows(node).filter(move |row| *row < row_count)
+    }
+
+    /// Returns each row of [`Self::list_excess_rows`] with its stored excess.
+    pub fn list_excesses(&self, member: &Member<'_>) -> Vec<(u32, f64)> {
+        let Some(storage) = &self.storage else { return Vec::new() };
+        let excesses = storage.split_elements(self, member).1.skip(self.get_device_rows(member.node).len());
+        self.list_excess_rows(member.node).zip(excesses).collect()
+    }
+
+    /// Returns the elements of `node` after a step, without any excess, given the `elements` of its cell.
     pub fn select_elements(&self, mesh: &Mesh, node: NodeId, elements: &[f64]) -> Vec<f64> {
         let rows = self.get_zone_rows(mesh, mesh.get_cell(node)).filter(|row| self.is_solution_row(*row));
         let values =
             rows.zip(elements).filter(|(row, _)| self.get_row_device(*row) == node).map(|(_, value)| *value);
-        values.chain(self.get_device_rows(node).iter().map(|_| 0.0)).collect()
+        let other_count = self.get_device_rows(node).len() + self.list_excess_rows(node).count();
+        values.chain(core::iter::repeat_n(0.0, other_count)).collect()
     }
 
     /// Returns `values`, which are those at the solution rows of `cell`, with 0 at each row without storage.
@@ -283,7 +308,8 @@ impl Stateful for System {
             false => Digest::compute("appended row", &(name, index)).to_short(),
         };
         let deferred = self.get_device_rows(node).iter().enumerate().map(find_deferred_key);
-        values.chain(deferred.map(|key| StateElement { key, initial: 0.0 })).collect()
+        let excesses = self.list_excess_rows(node).map(|row| u64::from(row) | 2 << 32);
+        values.chain(deferred.chain(excesses).map(|key| StateElement { key, initial: 0.0 })).collect()
     }
 
     fn compute_elements(
@@ -291,7 +317,18 @@ impl Stateful for System {
         context: &Context<'_>,
         device: &FinishedDevice<'_>,
     ) -> Result<Vec<f64>, StageError> {
-        Ok(self.select_elements(context.mesh, device.member.node, &device.cell_result.reals))
+        let node = device.member.node;
+        let mut elements = self.select_elements(context.mesh, node, &device.cell_result.reals);
+        if let Some(ranges) = self.get_excess_ranges() {
+            let values = BTreeMap::from_iter(self.list_state_rows(node).zip(elements.iter().copied()));
+            let excesses = self.list_excesses(device.member);
+            elements.truncate(elements.len() - excesses.len());
+            for (row, excess) in excesses {
+                let value = values.get(&row).ok_or("the cell's result lacks a row")?;
+                elements.push(ranges.compute_excess(row, value + excess));
+            }
+        }
+        Ok(elements)
     }
 
     fn bound_error(&self, context: &Context<'_>, result: &Payload) -> f64 {
@@ -311,7 +348,13 @@ impl Stateful for System {
         let earlier =
             deferred.take(self.get_device_rows(member.node).len()).map(|term| Bounded::from(term / length));
         let terms = self.add_varying_terms(context, member, earlier.collect())?;
-        Ok(values.iter().copied().chain(terms.iter().map(|term| term.value * length)).collect())
+        let excesses = self.list_excesses(member).into_iter().map(|(_, excess)| excess);
+        Ok(values
+            .iter()
+            .copied()
+            .chain(terms.iter().map(|term| term.value * length))
+            .chain(excesses)
+            .collect())
     }
 
     fn select_previous(&self, node: NodeId, elements: &[f64]) -> Vec<f64> {

@@ -2,6 +2,10 @@
 //!
 //! A dry cell or a boundary that changes state changes every head, and the error bound covers the linear system only.
 //! So a stage has no result unless all rows are in range. Each zone appends its worst violation to its upward payload.
+//!
+//! The water that a transient model misses outside its range stays missing when its heads return. So if it promises a
+//! `head_tolerance_m`, each row stores its **excess**: the sum of its distances beyond the range, less its distances
+//! within since. The check adds that to the row's value.
 
 use alloc::format;
 use alloc::sync::Arc;
@@ -9,6 +13,8 @@ use alloc::sync::Arc;
 use nexmoor_core::manifest::SparseMatrix;
 use nexmoor_core::stage::{Payload, SettingError, Settings, StageError};
 use nexmoor_core::{Mesh, Reason};
+
+use super::storage::STORAGE_KEY;
 
 const KEY: &str = "row_ranges";
 
@@ -46,16 +52,27 @@ pub(super) struct ValidRanges {
     wells: Option<Arc<SparseMatrix>>,
     /// The minimum and the maximum of each row of the setting `matrix`.
     limits: Arc<[f64]>,
+    /// Whether the state holds each row's excess.
+    pub has_excesses: bool,
 }
 
 impl ValidRanges {
-    /// Reads the setting `row_ranges`. The setting `wells` must have been validated.
+    /// Reads the setting `row_ranges`.
     pub fn read(settings: &mut Settings<'_>, row_count: u32) -> Result<Option<Self>, SettingError> {
         let Some(limits) = settings.get_vector(KEY)? else { return Ok(None) };
         if limits.len() != 2 * row_count as usize {
             return Err(settings.build_error(KEY, "expected a minimum and a maximum for each row of matrix"));
         }
-        Ok(Some(Self { wells: settings.get_matrix("wells")?, limits }))
+        let has_excesses = settings.get_mesh().get_policy().has_timed_state()
+            && [STORAGE_KEY, "head_tolerance_m"]
+                .iter()
+                .all(|key| settings.get_spec().settings.contains_key(*key));
+        Ok(Some(Self { wells: settings.get_matrix("wells")?, limits, has_excesses }))
+    }
+
+    /// Returns by how much `value` is above the range of `row`, or minus by how much it is below.
+    pub fn compute_excess(&self, row: u32, value: f64) -> f64 {
+        self.find_limit(Violation { row, value }).map_or(0.0, |limit| value - limit)
     }
 
     /// Returns the limit that `violation` has passed, if any. The rows that wells append have none.
@@ -97,8 +114,9 @@ impl ValidRanges {
         let device = (0..).zip(&mesh.get_manifest().devices).find(|(index, _)| has_well(*index));
         let well = device.map(|(_, device)| format!(", the well of {}", device.name)).unwrap_or_default();
         let relation = if value < limit { "below min_head_m" } else { "above max_head_m" };
+        let excess = if self.has_excesses { " with the excess of the earlier cycles" } else { "" };
         let message = format!(
-            "the linear model gives {value:.3} at row {}{well}, which is {relation}, {limit:.3}",
+            "the linear model gives {value:.3}{excess} at row {}{well}, which is {relation}, {limit:.3}",
             row + 1
         );
         Err(StageError::new(Reason::OutOfRange, message))

@@ -429,6 +429,35 @@ fn heads_outside_their_valid_range_keep_the_state_and_every_cycle_of_pumping() {
 }
 
 #[test]
+fn the_heads_of_an_imported_model_settle_only_once_their_excursion_is_made_up() {
+    let (mut deployment, min_head) = (build_district("never", 0.0), 19.35);
+    let ranges = Setting::Vector([min_head, 30.0].repeat(DEVICE_COUNT).into());
+    set_setting(&mut deployment, GROUNDWATER, "row_ranges", ranges);
+    set_setting(&mut deployment, GROUNDWATER, "head_tolerance_m", Setting::Number(0.1));
+    let (mut run, mut deficits) = (Run::new(&deployment), [0.0_f64; DEVICE_COUNT]);
+    let (mut delayed_count, mut cleared_count) = (0, 0);
+    for index in 0..200 {
+        if index == 8 {
+            run.simulation.submit_parameter(NodeId(0), "quota", 0.0).unwrap();
+        }
+        let is_settled = run.run_cycle(PERIOD_S) == SETTLED;
+        for (deficit, head) in deficits.iter_mut().zip(&run.heads) {
+            *deficit = (*deficit + min_head - head).max(0.0);
+        }
+        // The state counts every second cycle, since the others fail.
+        let max_deficit = deficits.into_iter().fold(0.0, f64::max);
+        assert!(!is_settled || max_deficit < 0.3, "cycle {index} has settled with the deficit {max_deficit}");
+        delayed_count += usize::from(!is_settled && run.heads.iter().all(|head| *head > min_head));
+        cleared_count += usize::from(index > 8 && max_deficit == 0.0);
+        if cleared_count == 6 {
+            assert!(is_settled && delayed_count > 6, "cycle {index}: {delayed_count} cycles were delayed");
+            return;
+        }
+    }
+    panic!("the deficits remain: {deficits:?}");
+}
+
+#[test]
 fn a_partial_share_defers_the_pumping_of_its_cycle() {
     let mut deployment = build_district("never", ALLOTMENT - 1e-6);
     add_curtailment(&mut deployment, "groundwater", [15.0, 16.0]);
