@@ -10,17 +10,28 @@ groups:
         annotations:
           summary: No recorder serves the fleet's metrics, so the other alerts cannot fire.
       - alert: NexmoorNoCycleRecorded
-        expr: time() - nexmoor_fleet_cycle_start_timestamp_seconds > 3 * nexmoor_fleet_period_seconds
+        expr: abs(time() - nexmoor_fleet_cycle_start_timestamp_seconds) > 3 * nexmoor_fleet_period_seconds
         labels: { severity: critical }
         annotations:
-          summary: No cycle has been recorded for three periods. Run `nexmoor status` at the recorder's agent.
+          summary: No cycle has been recorded for three periods, or the clocks are wrong. Run `nexmoor status` at the recorder's agent.
+      - alert: NexmoorNoCycleRecorded
+        expr: nexmoor_fleet_period_seconds unless nexmoor_fleet_cycle_start_timestamp_seconds
+        for: 15m
+        labels: { severity: critical, ledger: empty }
+        annotations:
+          summary: The ledger holds no cycle. Run `nexmoor status` at the recorder's agent.
+      - alert: NexmoorCycleFailed
+        expr: nexmoor_fleet_cycle_outcome{outcome="failed"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: A stage of the latest cycle has no result. Run `nexmoor explain` on the ledger.
       - alert: NexmoorCycleLate
         expr: >-
-          nexmoor_fleet_cycle_duration_seconds > nexmoor_fleet_deadline_seconds
-          or nexmoor_fleet_cycle_settling_seconds > nexmoor_fleet_deadline_seconds
+          sum without (outcome) (nexmoor_fleet_cycle_outcome{outcome="late"}) == 1
+          or nexmoor_fleet_traced_cycle_late == 1
         labels: { severity: warning }
         annotations:
-          summary: The latest cycle has missed its deadline. Run `nexmoor explain` on the ledger.
+          summary: The latest cycle, or the latest with steps, has missed its deadline. Run `nexmoor explain` on the ledger.
       - alert: NexmoorLinkDegraded
         expr: nexmoor_fleet_link_fault{condition="degraded"}
         labels: { severity: warning }
@@ -38,11 +49,11 @@ groups:
         annotations:
           summary: "{{ $value }} devices, over a tenth of the fleet, were absent from the latest cycle."
       - alert: NexmoorDeviceUnsettled
-        expr: nexmoor_fleet_device_unsettled{state!="suspended"}
+        expr: sum without (state) (nexmoor_fleet_device_unsettled{state!="suspended"})
         for: 11m
         labels: { severity: warning }
         annotations:
-          summary: Device {{ $labels.device }} of farm {{ $labels.farm }} is {{ $labels.state }}.
+          summary: Device {{ $labels.device }} of farm {{ $labels.farm }} is absent, partial or excluded.
       - alert: NexmoorDeviceProblem
         expr: nexmoor_fleet_device_problem{code!="suspended"}
         labels: { severity: warning }

@@ -18,6 +18,7 @@ mod health;
 mod hooks;
 mod launcher;
 mod operator_values;
+mod page_server;
 mod poller;
 mod problems;
 mod releases;
@@ -45,7 +46,8 @@ pub use self::device_directory::{
 pub use self::fleet::check_submission;
 pub use self::health::describe_problem;
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
-pub use self::problems::STALE_PERIOD_COUNT;
+pub use self::page_server::serve_page_routes;
+pub use self::problems::{STALE_PERIOD_COUNT, compute_stale_age_s};
 pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};
 pub use self::start::{StartMeshError, StartedLog, get_start_timeout, start_mesh};
 pub use self::start_record::record_decided_manifest;

@@ -2,7 +2,7 @@
 
 use nexmoor_core::health::LinkCondition;
 use nexmoor_core::link::LINK_VERSION;
-use nexmoor_core::manifest::Workflow;
+use nexmoor_core::manifest::{Policy, Workflow};
 use nexmoor_core::{Answer, Mesh, NodeId, Reason};
 
 use crate::DeviceName;
@@ -14,6 +14,14 @@ use crate::types::{
 
 /// An input is stale after this many periods.
 pub const STALE_PERIOD_COUNT: f64 = 3.0;
+
+/// Returns the age above which an input is stale in `cycle`. A plan's `period` applies only from a later cycle on, so the
+/// longest of the recent cycles counts.
+pub fn compute_stale_age_s(policy: &Policy, cycle: u64) -> f64 {
+    let recent_cycles = cycle.saturating_sub(STALE_PERIOD_COUNT as u64)..=cycle;
+    let period = recent_cycles.map(|cycle| policy.get_segment(cycle).period).fold(policy.period, Ord::max);
+    STALE_PERIOD_COUNT * period.as_secs_f64()
+}
 
 /// The most devices or links that an explanation names.
 const MAX_LISTED_COUNT: usize = 12;
@@ -28,6 +36,8 @@ pub(crate) struct InputFaults {
     pub is_dropped: bool,
     pub is_expired: bool,
     pub has_conflict: bool,
+    /// The current [`compute_stale_age_s`].
+    pub stale_age_s: f64,
 }
 
 /// Lists the faults that the other fields of `status` show.
@@ -149,7 +159,7 @@ fn find_input_problems(
             ),
             "Submit the current input again.",
         ),
-        Some(age_s) if age_s > STALE_PERIOD_COUNT * workflow.policy.period.as_secs_f64() => add_problem(
+        Some(age_s) if age_s > faults.stale_age_s => add_problem(
             "input_stale",
             format!(
                 "The input is {age_s:.0} s old, which is over {STALE_PERIOD_COUNT} periods, and still counts."

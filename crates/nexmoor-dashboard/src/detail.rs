@@ -88,7 +88,10 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
     if state == State::Partial && !excluded_neighbors.is_empty() {
         causes.push(format!("Excluded neighbors: {}.", layout.format_names(&excluded_neighbors)));
     }
-    if input.is_counted && input.age_s.is_some_and(|age_s| is_input_stale(layout.mesh.get_policy(), age_s)) {
+    let (cycle, _) = crate::snapshot::locate_cycle(layout, observation.time_s);
+    if input.is_counted
+        && input.age_s.is_some_and(|age_s| is_input_stale(layout.mesh.get_policy(), cycle, age_s))
+    {
         causes.push("Its reading is stale, and still counts.".into());
         remedies.push(SENSOR_REMEDY);
     }

@@ -1,12 +1,12 @@
 //! The links' conditions, the devices' own problems and the causes of the late cycles, from a ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nexmoor_agent::describe_problem;
 use nexmoor_core::NodeId;
 use nexmoor_core::health::LinkCondition;
-use nexmoor_ledger::{FleetHealth, Ledger, LedgerError};
+use nexmoor_ledger::{CycleOutcome, FleetHealth, Ledger, LedgerError};
 use serde_json::{Value, json};
 
 use crate::layout::Layout;
@@ -54,7 +54,7 @@ fn build_view(
     let (links, mut explanations) = (fleet.list_links(), Vec::new());
     for cycle in late_cycles {
         explanations.extend(ledger.explain_cycle(*cycle)?.map(|explanation| {
-            json!({ "start_s": explanation.start_unix_s, "duration_s": explanation.duration_s, "cause": explanation.cause, "steps": explanation.steps })
+            json!({ "start_s": explanation.start_unix_s, "duration_s": explanation.duration_s.filter(|_| explanation.failure.is_none()), "cause": explanation.cause, "steps": explanation.steps })
         }));
     }
     let faulty_links = links.iter().filter(|link| link.condition != LinkCondition::Good).map(|link| {
@@ -71,28 +71,27 @@ fn build_view(
 }
 
 impl HealthReader {
-    /// Returns the view at `cycle`, unless the ledger has no reports. It extends the durations in `results` to the slowest
-    /// device that the recorder has asked.
+    /// Returns the view at `cycle`, unless the ledger has no reports. `results` has the recorded cycles of its history.
     pub fn read_view(
         &mut self,
         ledger: &mut Ledger,
         layout: &Layout,
         cycle: u64,
-        results: &mut BTreeMap<u64, CycleResult>,
+        results: &BTreeMap<u64, CycleResult>,
     ) -> Result<Option<Arc<HealthView>>, LedgerError> {
         let revision @ (Some(_), _) = ledger.read_health_revision()? else { return Ok(None) };
-        let mut times =
-            ledger.list_settling_times(cycle.saturating_sub(HISTORY_CYCLE_COUNT - 1)..cycle + 1)?;
-        for (cycle, time_s) in &mut times {
-            if let Some(duration_s) = results.get_mut(cycle).and_then(|result| result.duration_s.as_mut()) {
-                *duration_s = if time_s.is_finite() { duration_s.max(*time_s) } else { *duration_s };
-                *time_s = *duration_s;
-            }
+        let is_late = |result: &CycleResult| result.recorded_outcome.is_some_and(CycleOutcome::is_late);
+        let mut late_cycles = BTreeSet::from_iter(
+            results.iter().filter(|(_, result)| is_late(result)).map(|(cycle, _)| *cycle),
+        );
+        // No result is due before the mesh's first binding round.
+        let first_cycle = ledger.find_next_cycle(0.0)?.map_or(u64::MAX, |row| row.cycle);
+        let history = first_cycle.max(cycle.saturating_sub(HISTORY_CYCLE_COUNT - 1))..cycle + 1;
+        for (cycle, time_s) in ledger.list_settling_times(history)? {
+            let outcome = CycleOutcome::from_duration(Some(time_s), layout.mesh.get_policy().deadline);
+            late_cycles.extend((!results.contains_key(&cycle) && outcome.is_late()).then_some(cycle));
         }
-        let late_times =
-            times.into_iter().filter(|(_, time_s)| *time_s > layout.mesh.get_policy().deadline.as_secs_f64());
-        let key =
-            (cycle, late_times.rev().take(MAX_EXPLAINED_COUNT).map(|(cycle, _)| cycle).collect(), revision);
+        let key = (cycle, late_cycles.into_iter().rev().take(MAX_EXPLAINED_COUNT).collect(), revision);
         if self.cached_view.as_ref().is_none_or(|(cached_key, _)| *cached_key != key) {
             let view = Arc::new(build_view(ledger, layout, &key)?);
             self.cached_view = Some((key, view));

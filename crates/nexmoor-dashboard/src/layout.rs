@@ -110,7 +110,7 @@ impl Layout {
     }
 
     pub fn has_row_ranges(&self) -> bool {
-        self.get_workflow().stages.iter().any(|stage| stage.settings.contains_key("row_ranges"))
+        nexmoor_ledger::has_row_ranges(self.get_workflow())
     }
 
     pub fn get_workflow(&self) -> &Workflow {

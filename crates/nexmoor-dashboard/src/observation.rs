@@ -10,7 +10,7 @@ use nexmoor_agent::explanation::explain_reason;
 use nexmoor_agent::types::Problem;
 use nexmoor_core::manifest::Policy;
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_ledger::{GapState, Volumes};
+use nexmoor_ledger::{CycleAssessment, CycleOutcome, GapState, Volumes};
 use serde::Serialize;
 
 use crate::allotments::Balances;
@@ -106,9 +106,9 @@ pub(crate) struct CycleResult {
     pub duration_s: Option<f64>,
     /// The devices that took part and lack the result.
     pub pending_count: usize,
-    /// Whether some devices state that the result had not reached them at the end of the cycle.
-    pub is_overdue: bool,
     pub failure: Option<Failure>,
+    /// `None` unless the cycle is in a ledger.
+    pub recorded_outcome: Option<CycleOutcome>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -125,14 +125,28 @@ pub(crate) enum Outcome {
 }
 
 impl CycleResult {
+    pub fn from_assessment(assessment: &CycleAssessment) -> Self {
+        Self {
+            duration_s: assessment.duration_s,
+            pending_count: 0,
+            failure: assessment.failure.map(Failure::new),
+            recorded_outcome: Some(assessment.outcome),
+        }
+    }
+
     pub fn get_outcome(&self, policy: &Policy, is_current: bool) -> Outcome {
-        match self.duration_s {
-            _ if self.failure.is_some() => Outcome::Failed,
-            _ if self.pending_count > 0 && is_current => Outcome::Running,
-            _ if self.is_overdue => Outcome::Late,
-            Some(duration_s) if duration_s <= policy.deadline.as_secs_f64() => Outcome::OnTime,
-            None if self.pending_count == 0 => Outcome::Untimed,
-            _ => Outcome::Late,
+        let outcome = match self.recorded_outcome {
+            Some(outcome) => outcome,
+            None if self.failure.is_some() => CycleOutcome::Failed,
+            None if self.pending_count > 0 && is_current => return Outcome::Running,
+            None if self.pending_count > 0 && self.duration_s.is_none() => CycleOutcome::Late,
+            None => CycleOutcome::from_duration(self.duration_s, policy.deadline),
+        };
+        match outcome {
+            CycleOutcome::OnTime => Outcome::OnTime,
+            CycleOutcome::Late => Outcome::Late,
+            CycleOutcome::Untimed => Outcome::Untimed,
+            CycleOutcome::Failed => Outcome::Failed,
         }
     }
 }
@@ -140,18 +154,6 @@ impl CycleResult {
 /// Returns whether `reason` says that the device is still working on the round.
 pub(crate) fn is_running(reason: Reason) -> bool {
     matches!(reason, Reason::CatchingUp | Reason::NoRound | Reason::InProgress)
-}
-
-/// Returns whether `reason` concerns a stage as a whole, and not one device. Unlike the range of a well, that of a row does.
-pub(crate) fn is_stage_failure(reason: &Reason, has_row_ranges: bool) -> bool {
-    use Reason::*;
-    match reason {
-        NoContributors | MissingParameter | Infeasible | Unverified | NotConverged | ProcessorError
-        | UnknownValues | StatePending | StateLost | ClockBehindState => true,
-        OutOfRange => has_row_ranges,
-        CatchingUp | NoRound | InProgress | WaitingForUpstream | MissingDevices | NewerInput
-        | RoundOverdue | CorruptNeighbor | WeakTopology | NotCounted | InputConflict => false,
-    }
 }
 
 /// Why the current cycle may have no result.

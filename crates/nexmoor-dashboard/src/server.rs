@@ -70,7 +70,7 @@ impl Dashboard {
             Err(error) => return Err(error),
         }
         let address = listener.local_addr()?;
-        runtime.spawn(axum::serve(listener, build_router(source)).into_future());
+        runtime.spawn(nexmoor_agent::serve_page_routes(listener, build_router(source)));
         Ok(Self { address, _runtime: runtime })
     }
 

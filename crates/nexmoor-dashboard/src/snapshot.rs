@@ -161,7 +161,7 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
     };
     let is_stale = |node: &&NodeId| {
         let age_s = devices[node.to_index()].input.as_ref().and_then(|input| input.age_s);
-        age_s.is_some_and(|age_s| is_input_stale(policy, age_s))
+        age_s.is_some_and(|age_s| is_input_stale(policy, locate_cycle(layout, observation.time_s).0, age_s))
     };
     let delivery = observation.delivery.as_ref();
     let build_stage = |index: usize| {

@@ -114,6 +114,11 @@ impl Ledger {
         Ok(self.select_cycles("cycle = ?", [cycle])?.pop())
     }
 
+    /// Returns the lowest cycle among those whose rounds follow `round`.
+    pub fn find_first_cycle_after_round(&self, round: u64) -> Result<Option<u64>, LedgerError> {
+        Ok(self.select_cycles("round > ? ORDER BY cycle LIMIT 1", [round])?.pop().map(|row| row.cycle))
+    }
+
     /// Returns the Unix time at which `cycle` begins under the stored manifest with the highest version.
     pub fn compute_cycle_start(&mut self, cycle: u64) -> Result<f64, LedgerError> {
         Ok(self.read_latest_manifest()?.mesh.get_policy().get_cycle_start(cycle).as_secs_f64())

@@ -41,8 +41,8 @@ pub use self::export::{
 };
 pub use self::gaps::{Gap, GapState, list_cycles_and_gaps};
 pub use self::health::{
-    CycleExplanation, DeviceProblems, FleetHealth, LinkState, PathStep, SuspectLink, format_metrics,
-    serve_metrics,
+    CycleAssessment, CycleExplanation, CycleOutcome, DeviceProblems, FleetHealth, LinkState, PathStep,
+    SuspectLink, format_metrics, has_row_ranges, is_stage_failure, serve_metrics,
 };
 pub use self::ledger::Ledger;
 pub use self::manifest::LedgerManifest;

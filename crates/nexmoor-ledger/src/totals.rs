@@ -1,6 +1,6 @@
 //! Sums over the devices of a farm or of the mesh in one cycle.
 
-use nexmoor_agent::STALE_PERIOD_COUNT;
+use nexmoor_agent::compute_stale_age_s;
 use nexmoor_core::manifest::{Policy, Workflow};
 
 use crate::{DeviceRow, InputState, Volumes};
@@ -12,9 +12,9 @@ pub fn find_allocation_stage(workflow: &Workflow) -> Option<usize> {
         .or_else(|| stages.iter().position(|stage| stage.settings.contains_key("quota")))
 }
 
-/// Returns whether an input that is `age_s` seconds old is stale.
-pub fn is_input_stale(policy: &Policy, age_s: f64) -> bool {
-    age_s > STALE_PERIOD_COUNT * policy.period.as_secs_f64()
+/// Returns whether an input that is `age_s` seconds old is stale in `cycle`.
+pub fn is_input_stale(policy: &Policy, cycle: u64, age_s: f64) -> bool {
+    age_s > compute_stale_age_s(policy, cycle)
         || policy.max_input_age.is_some_and(|limit| age_s > limit.as_secs_f64())
 }
 
@@ -30,12 +30,12 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
-    pub fn add_device(&mut self, workflow: &Workflow, device: &DeviceRow) {
+    pub fn add_device(&mut self, workflow: &Workflow, cycle: u64, device: &DeviceRow) {
         self.device_count += 1;
         self.state_counts[device.state as usize] += 1;
         self.no_input_count += usize::from(device.input_state == InputState::None);
         self.stale_input_count += usize::from(
-            device.input_age_s.is_some_and(|age_s| is_input_stale(&workflow.policy, age_s as f64)),
+            device.input_age_s.is_some_and(|age_s| is_input_stale(&workflow.policy, cycle, age_s as f64)),
         );
         self.volumes += device.volumes;
     }

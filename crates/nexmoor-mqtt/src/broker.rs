@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::MqttError;
 use crate::messages::Message;
+use crate::size_limit::SizeLimit;
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -168,22 +169,44 @@ impl Connection {
             .map_err(|_| self.build_error(format!("no acknowledgment within {ACKNOWLEDGMENT_TIMEOUT:?}")))?
     }
 
-    /// Returns once the broker has acknowledged all `messages`.
-    pub async fn publish_messages(&mut self, messages: Vec<Message>) -> Result<(), MqttError> {
-        let mut unacknowledged_count = 0;
-        for Message { topic, payload, is_retained } in messages {
-            if unacknowledged_count == MAX_UNACKNOWLEDGED_COUNT {
-                self.wait_for_acknowledgment().await?;
-                unacknowledged_count -= 1;
-            }
-            let result = self.client.try_publish(topic, QoS::AtLeastOnce, is_retained, payload);
-            result.map_err(|error| self.build_error(error.to_string()))?;
-            unacknowledged_count += 1;
-        }
-        for _ in 0..unacknowledged_count {
+    /// Waits until at most `max_count` of `unacknowledged_count` messages remain.
+    async fn wait_for_capacity(
+        &mut self,
+        unacknowledged_count: &mut usize,
+        max_count: usize,
+    ) -> Result<(), MqttError> {
+        while *unacknowledged_count > max_count {
             self.wait_for_acknowledgment().await?;
+            *unacknowledged_count -= 1;
         }
         Ok(())
+    }
+
+    /// Returns once the broker has acknowledged all `messages`, which `size_limit` may shorten.
+    pub async fn publish_messages(
+        &mut self,
+        messages: Vec<Message>,
+        size_limit: &mut SizeLimit,
+    ) -> Result<(), MqttError> {
+        let mut unacknowledged_count = 0;
+        for mut message in messages {
+            size_limit.shorten_message(&mut message);
+            let (byte_count, Message { topic, payload, is_retained }) = (message.count_bytes(), message);
+            let is_untried = size_limit.is_untried(byte_count);
+            let max_count = if is_untried { 0 } else { MAX_UNACKNOWLEDGED_COUNT - 1 };
+            self.wait_for_capacity(&mut unacknowledged_count, max_count).await?;
+            let result = self.client.try_publish(&topic, QoS::AtLeastOnce, is_retained, payload);
+            result.map_err(|error| self.build_error(error.to_string()))?;
+            if is_untried {
+                self.wait_for_acknowledgment()
+                    .await
+                    .inspect_err(|_| size_limit.record_failure(&topic, byte_count))?;
+                size_limit.record_acknowledgment(byte_count);
+            } else {
+                unacknowledged_count += 1;
+            }
+        }
+        self.wait_for_capacity(&mut unacknowledged_count, 0).await
     }
 
     /// Exchanges keep-alive packets for `duration`.

@@ -74,6 +74,17 @@ impl Cursor {
         self.tracked_count.max(MIN_TRACKED_CYCLE_COUNT)
     }
 
+    /// Extends the watched cycles to every round after the retained one. Once clocks that were ahead are corrected, those
+    /// have lower cycles than `first_cycle`.
+    pub fn include_later_rounds(&mut self, ledger: &Ledger) -> Result<(), LedgerError> {
+        if let Some((round, _)) = self.retained_round
+            && let Some(cycle) = ledger.find_first_cycle_after_round(round)?
+        {
+            self.first_cycle = self.first_cycle.min(cycle);
+        }
+        Ok(())
+    }
+
     /// Returns the first cycle that is new or corrected, with its revision.
     pub fn find_changed_cycle(&self, ledger: &Ledger) -> Result<Option<(u64, u64)>, LedgerError> {
         let revisions = ledger.list_revisions(self.first_cycle, self.revisions.len() + 1)?;
@@ -106,10 +117,15 @@ impl Cursor {
         }
     }
 
+    /// Makes the published `cycle` count as changed.
+    pub fn invalidate_cycle(&mut self, cycle: u64) {
+        self.revisions.remove(&cycle);
+    }
+
     /// Makes the cycle of the retained messages count as changed, since a restarted broker may have lost them.
     pub fn invalidate_retained_cycle(&mut self) {
         if let Some((_, cycle)) = self.retained_round {
-            self.revisions.remove(&cycle);
+            self.invalidate_cycle(cycle);
         }
     }
 }

@@ -7,6 +7,7 @@ mod broker;
 mod cursor;
 mod messages;
 mod publisher;
+mod size_limit;
 
 use std::path::PathBuf;
 

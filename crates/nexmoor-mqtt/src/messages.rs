@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use nexmoor_core::manifest::Workflow;
 use nexmoor_ledger::{
-    BilledCycle, CycleExplanation, CycleRow, DeviceRow, DeviceState, FleetHealth, InputState, Volumes,
-    format_time, is_input_stale,
+    BilledCycle, CycleExplanation, CycleOutcome, CycleRow, DeviceRow, DeviceState, FleetHealth, InputState,
+    Volumes, format_time, is_input_stale,
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Map, Value, json};
@@ -21,13 +21,21 @@ pub(crate) struct Message {
     pub is_retained: bool,
 }
 
+impl Message {
+    /// Returns the size of its packet without the headers.
+    pub fn count_bytes(&self) -> usize {
+        self.topic.len() + self.payload.len()
+    }
+}
+
 /// Returns `name` as exactly one non-empty topic level without wildcards. Different names give different levels.
 fn escape_name(name: &str) -> String {
     if name.is_empty() { "%".into() } else { utf8_percent_encode(name, ESCAPED_CHARACTERS).to_string() }
 }
 
-fn list_problems(workflow: &Workflow, device: &DeviceRow) -> Vec<Value> {
-    let is_stale = device.input_age_s.is_some_and(|age_s| is_input_stale(&workflow.policy, age_s as f64));
+fn list_problems(workflow: &Workflow, cycle: u64, device: &DeviceRow) -> Vec<Value> {
+    let is_stale =
+        device.input_age_s.is_some_and(|age_s| is_input_stale(&workflow.policy, cycle, age_s as f64));
     let input_problem = match device.input_state {
         InputState::None => Some("no_input"),
         InputState::Repeater => None,
@@ -49,13 +57,13 @@ fn build_result(workflow: &Workflow, row: &CycleRow, device: &DeviceRow) -> Valu
     json!({
         "cycle": row.cycle, "start_utc": format_time(row.start_unix_s), "round": row.round,
         "device": device.device, "farm": device.farm,
-        "state": device.state, "reason": device.reason, "problems": list_problems(workflow, device),
+        "state": device.state, "reason": device.reason, "problems": list_problems(workflow, row.cycle, device),
         "input": Map::from_iter(inputs), "input_age_s": device.input_age_s,
         "values": Map::from_iter(values),
     })
 }
 
-fn build_summary(workflow: &Workflow, cycle: &BilledCycle) -> Value {
+fn build_summary(workflow: &Workflow, cycle: &BilledCycle, outcome: CycleOutcome) -> Value {
     let BilledCycle { row, devices, .. } = cycle;
     let parameters = workflow
         .parameters
@@ -64,7 +72,7 @@ fn build_summary(workflow: &Workflow, cycle: &BilledCycle) -> Value {
         .map(|(field, value)| (field.name.clone(), json!(value)));
     json!({
         "cycle": row.cycle, "start_utc": format_time(row.start_unix_s), "round": row.round,
-        "manifest_version": row.manifest_version, "duration_s": row.duration_s,
+        "manifest_version": row.manifest_version, "duration_s": row.duration_s, "outcome": outcome,
         "parameters": Map::from_iter(parameters),
         "device_count": devices.len(),
         "settled_count": devices.iter().filter(|device| device.state == DeviceState::Settled).count(),
@@ -74,7 +82,7 @@ fn build_summary(workflow: &Workflow, cycle: &BilledCycle) -> Value {
 
 fn build_problem_list(workflow: &Workflow, cycle: &BilledCycle) -> Value {
     let devices = Vec::from_iter(cycle.devices.iter().filter_map(|device| {
-        let problems = Some(list_problems(workflow, device)).filter(|problems| !problems.is_empty())?;
+        let problems = Some(list_problems(workflow, cycle.row.cycle, device)).filter(|problems| !problems.is_empty())?;
         Some(json!({"device": device.device, "farm": device.farm, "problems": problems, "reason": device.reason}))
     }));
     json!({
@@ -116,7 +124,7 @@ impl MessageBuilder {
         Message { topic: format!("{}/status", self.prefix), payload, is_retained: true }
     }
 
-    /// Returns the problems that the devices report, the faulty links, and the number of devices with each release. It has
+    /// Returns the problems that the devices report, the faulty and unknown links, and the number of devices with each release. It has
     /// no times, so it changes only with those.
     pub fn build_health(&self, health: &FleetHealth) -> Message {
         let links =
@@ -125,14 +133,18 @@ impl MessageBuilder {
             ));
         let mut releases = BTreeMap::<_, usize>::new();
         health.reports.iter().flatten().for_each(|report| *releases.entry(&report.release).or_default() += 1);
-        let payload = json!({"devices": health.list_device_problems(), "links": links, "releases": releases});
+        let payload = json!({
+            "devices": health.list_device_problems(), "links": links, "releases": releases,
+            "unknown_link_count": health.list_links().iter().filter(|link| link.reported_unix_s.is_none()).count(),
+        });
         Message { topic: format!("{}/health", self.prefix), payload: payload.to_string(), is_retained: true }
     }
 
     pub fn build_explanation(&self, explanation: &CycleExplanation) -> Message {
         let payload = json!({
             "cycle": explanation.cycle, "start_utc": format_time(explanation.start_unix_s),
-            "duration_s": explanation.duration_s, "is_late": explanation.is_late, "cause": explanation.cause,
+            "duration_s": explanation.duration_s, "outcome": explanation.outcome,
+            "is_late": explanation.is_late, "cause": explanation.cause,
         });
         Message {
             topic: format!("{}/explanation", self.prefix),
@@ -159,12 +171,20 @@ impl MessageBuilder {
 
     /// Returns the results, the problems and then the summary of `cycle`. Those of an older round than the retained one
     /// have their own topics, so that they do not replace the current state.
-    pub fn build_results(&self, workflow: &Workflow, cycle: &BilledCycle, is_latest: bool) -> Vec<Message> {
+    pub fn build_results(
+        &self,
+        workflow: &Workflow,
+        cycle: &BilledCycle,
+        outcome: CycleOutcome,
+        is_latest: bool,
+    ) -> Vec<Message> {
         let results = (cycle.devices.iter())
             .map(|device| (self.build_result_topic(device), build_result(workflow, &cycle.row, device)));
-        let summaries =
-            [("problems", build_problem_list(workflow, cycle)), ("cycle", build_summary(workflow, cycle))]
-                .map(|(level, payload)| (format!("{}/{level}", self.prefix), payload));
+        let summaries = [
+            ("problems", build_problem_list(workflow, cycle)),
+            ("cycle", build_summary(workflow, cycle, outcome)),
+        ]
+        .map(|(level, payload)| (format!("{}/{level}", self.prefix), payload));
         let build_message = |(topic, payload): (String, Value)| Message {
             topic: if is_latest { topic } else { topic + "/late" },
             payload: payload.to_string(),

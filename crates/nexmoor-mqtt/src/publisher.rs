@@ -1,26 +1,29 @@
 //! Follows the ledger, and publishes one cycle's changes at a time.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use nexmoor_ledger::{BilledCycle, Ledger, LedgerError, UnlistedDevice, Volumes, find_allocation_stage};
+use nexmoor_ledger::{
+    BilledCycle, CycleOutcome, Ledger, LedgerError, UnlistedDevice, Volumes, find_allocation_stage,
+};
 use rumqttc::MqttOptions;
 
 use crate::broker::{Connection, build_client_options, parse_url};
 use crate::cursor::{Cursor, compute_tracked_count};
 use crate::messages::{Message, MessageBuilder};
+use crate::size_limit::SizeLimit;
 use crate::{BrokerOptions, MqttError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
-/// The status is `overdue` this many periods after the start of the ledger's latest cycle.
-const OVERDUE_PERIOD_COUNT: f64 = 3.0;
+/// The last published cycles that are repeated if a critical path or a report changes their outcome.
+const MAX_WATCHED_OUTCOME_COUNT: usize = 24;
 
 /// What to publish, and where.
 pub struct PublisherOptions {
-    /// The ledger, which must exist.
+    /// The ledger.
     pub ledger_path: PathBuf,
     /// The broker.
     pub broker: BrokerOptions,
@@ -40,14 +43,35 @@ pub struct Publisher {
     cursor_path: PathBuf,
     client_options: MqttOptions,
     builder: MessageBuilder,
+    size_limit: SizeLimit,
+    /// Whether the cursor file lacks a published cycle.
+    is_cursor_unsaved: bool,
+    /// In the order of publication.
+    outcomes: VecDeque<PublishedOutcome>,
+}
+
+struct PublishedOutcome {
+    cycle: u64,
+    outcome: CycleOutcome,
+    /// The result of [`read_outcome_revision`] from which it follows.
+    revision: (Option<f64>, u64),
+}
+
+/// Returns the end of the critical path of `cycle` and the count of its reports, which can change its outcome.
+fn read_outcome_revision(ledger: &Ledger, cycle: u64) -> Result<(Option<f64>, u64), LedgerError> {
+    Ok((ledger.find_settling_time(cycle)?, ledger.count_report_ranges(cycle)?))
 }
 
 /// The state of one connection.
 struct Session {
     connection: Connection,
     published_status: Option<&'static str>,
-    /// The [`Ledger::read_health_revision`] that was last published, and the payload of the topic `health`.
-    published_health: ((Option<i64>, Option<u64>), String),
+    /// The [`Ledger::read_health_revision`] that was last published, or `None` if a cycle has been published since.
+    health_revision: Option<(Option<i64>, Option<u64>)>,
+    /// The traced cycle that was last explained.
+    traced_cycle: Option<u64>,
+    /// The last payloads of the topics `health` and `explanation`.
+    payloads: HashMap<String, String>,
 }
 
 /// Returns the name, the farm and the volumes of each device in `cycle`.
@@ -58,9 +82,22 @@ fn list_volumes(cycle: BilledCycle) -> Vec<UnlistedDevice> {
     devices.chain(cycle.unlisted_devices).collect()
 }
 
+/// Prints `error` unless it is the `last_warning`.
+fn print_warning(error: &MqttError, last_warning: &mut Option<String>, print_notice: &dyn Fn(&str)) {
+    let warning = format!("warning: {error}; retrying");
+    if last_warning.as_ref() != Some(&warning) {
+        print_notice(last_warning.insert(warning));
+    }
+}
+
 impl Publisher {
-    /// Checks `options`, opens the ledger, and reads or creates the cursor file. It does not connect.
-    pub fn open(options: PublisherOptions) -> Result<Self, MqttError> {
+    /// Checks `options`, opens the ledger, and reads or creates the cursor file. It does not connect. It waits for a ledger
+    /// that cannot be opened yet, tells `print_notice` why, and returns `None` if `is_stopped` ends that wait.
+    pub fn open(
+        options: PublisherOptions,
+        is_stopped: &dyn Fn() -> bool,
+        print_notice: &dyn Fn(&str),
+    ) -> Result<Option<Self>, MqttError> {
         let PublisherOptions { ledger_path, broker, prefix, cursor_path, is_from_start } = options;
         let endpoint = parse_url(&broker.url)?;
         let digest =
@@ -68,16 +105,47 @@ impl Publisher {
         let (id, builder) = (&digest[..8], MessageBuilder::new(prefix)?);
         let client_options =
             build_client_options(broker, endpoint, format!("nexmoor{id}"), builder.build_status("offline"))?;
-        let ledger = Ledger::open_for_reading(&ledger_path)?;
         let cursor_path =
             cursor_path.unwrap_or_else(|| ledger_path.with_added_extension(format!("mqtt-{id}.json")));
-        let cursor = match Cursor::read_file(&cursor_path)? {
-            Some(cursor) => cursor,
-            None if is_from_start => Cursor::default(),
-            None => Cursor::skip_history(&ledger)?,
+        let (mut stored_cursor, mut last_warning) =
+            (Cursor::read_file(&cursor_path)?.or(is_from_start.then(Cursor::default)), None);
+        let mut open_ledger = || -> Result<_, LedgerError> {
+            let ledger = Ledger::open_for_reading(&ledger_path)?;
+            Ok((stored_cursor.take().map_or_else(|| Cursor::skip_history(&ledger), Ok)?, ledger))
+        };
+        let (cursor, ledger) = loop {
+            match open_ledger() {
+                Ok(opened) => break opened,
+                Err(_) if is_stopped() => return Ok(None),
+                Err(error) => print_warning(&error.into(), &mut last_warning, print_notice),
+            }
+            std::thread::sleep(POLL_INTERVAL);
         };
         cursor.write_file(&cursor_path)?;
-        Ok(Self { ledger, ledger_path, cursor, cursor_path, client_options, builder })
+        let (size_limit, is_cursor_unsaved, outcomes) = Default::default();
+        Ok(Some(Self {
+            ledger,
+            ledger_path,
+            cursor,
+            cursor_path,
+            client_options,
+            builder,
+            size_limit,
+            is_cursor_unsaved,
+            outcomes,
+        }))
+    }
+
+    async fn start_session(&mut self) -> Result<Session, MqttError> {
+        let connection = Connection::connect(&self.client_options).await?;
+        let (published_status, health_revision, traced_cycle, payloads) = Default::default();
+        let mut session = Session { connection, published_status, health_revision, traced_cycle, payloads };
+        if self.size_limit.start_connection() {
+            // The will has already published this state.
+            self.publish_status(&mut session, "offline").await?;
+        }
+        self.cursor.invalidate_retained_cycle();
+        Ok(session)
     }
 
     /// Publishes until `is_stopped` returns `true`. It reports failures to `print_notice` and retries, except that a
@@ -92,18 +160,9 @@ impl Publisher {
         while !is_stopped() {
             let result = runtime.block_on(async {
                 let Some(session) = &mut session else {
-                    let connection = Connection::connect(&self.client_options).await?;
-                    print_notice(&format!("publishing to {}; press Ctrl-C to stop", connection.address));
-                    self.cursor.invalidate_retained_cycle();
-                    (session, has_connected) = (
-                        Some(Session {
-                            connection,
-                            published_status: None,
-                            published_health: Default::default(),
-                        }),
-                        true,
-                    );
-                    last_warning = None;
+                    let address = &session.insert(self.start_session().await?).connection.address;
+                    print_notice(&format!("publishing to {address}; press Ctrl-C to stop"));
+                    (has_connected, last_warning) = (true, None);
                     return Ok(());
                 };
                 let result = self.publish_changes(session).await;
@@ -118,7 +177,7 @@ impl Publisher {
                     }
                     Err(error) => return Err(error),
                 }
-                if last_warning.take().is_some() {
+                if !self.is_cursor_unsaved && last_warning.take().is_some() {
                     print_notice("publishing has resumed");
                 }
                 Ok(())
@@ -129,10 +188,8 @@ impl Publisher {
                 MqttError::Refused { .. } | MqttError::Unavailable { .. } => session = None,
                 _ => {}
             }
-            let warning = format!("warning: {error}; retrying");
-            if last_warning.as_ref() != Some(&warning) {
-                print_notice(last_warning.insert(warning));
-            }
+            print_warning(&error, &mut last_warning, print_notice);
+            self.size_limit.take_notice().iter().for_each(|notice| print_notice(notice));
             std::thread::sleep(RETRY_INTERVAL);
         }
         self.cursor.write_file(&self.cursor_path)
@@ -141,52 +198,79 @@ impl Publisher {
     /// Publishes the next changed cycle, the next reports and the status. Returns whether there was a cycle or a report.
     async fn publish_changes(&mut self, session: &mut Session) -> Result<bool, MqttError> {
         self.ledger.reopen_for_reading(&self.ledger_path, LOCK_TIMEOUT)?;
+        self.invalidate_changed_outcomes()?;
+        self.cursor.include_later_rounds(&self.ledger)?;
         let changed_cycle = self.cursor.find_changed_cycle(&self.ledger)?;
         if let Some((cycle, revision)) = changed_cycle {
             self.publish_cycle(&mut session.connection, cycle).await?;
             self.cursor.mark_published(cycle, revision);
+            (self.is_cursor_unsaved, session.health_revision) = (true, None);
         }
         let changes = self.ledger.list_volume_changes(self.cursor.last_report)?;
         for (cycle, devices) in changes.devices_by_cycle {
             let messages = self.build_deliveries(cycle, devices)?;
-            session.connection.publish_messages(messages).await?;
+            session.connection.publish_messages(messages, &mut self.size_limit).await?;
         }
         self.cursor.last_report = changes.cursor.or(self.cursor.last_report);
-        if changed_cycle.is_some() {
-            self.cursor.write_file(&self.cursor_path)?;
-        }
+        let saved = if self.is_cursor_unsaved { self.cursor.write_file(&self.cursor_path) } else { Ok(()) };
+        self.is_cursor_unsaved = saved.is_err();
         self.publish_health(session).await?;
-        let status = if self.is_overdue()? { "overdue" } else { "online" };
+        let status = if saved.is_err() {
+            "error"
+        } else if self.is_overdue()? {
+            "overdue"
+        } else {
+            "online"
+        };
         self.publish_status(session, status).await?;
-        Ok(changed_cycle.is_some() || changes.cursor.is_some())
+        // The caller pauses after an error, which must not slow a backlog.
+        if changed_cycle.is_some() || changes.cursor.is_some() { Ok(true) } else { saved.map(|()| false) }
     }
 
-    /// Publishes the fleet's health if it has changed, and the explanation of a newly traced cycle.
-    async fn publish_health(&mut self, session: &mut Session) -> Result<(), MqttError> {
-        let ((report_number, traced_cycle), mut payload) = session.published_health.clone();
-        let (revision, mut messages) = (self.ledger.read_health_revision()?, Vec::new());
-        if revision.0 != report_number {
-            let message = self.builder.build_health(&self.ledger.read_latest_health()?);
-            messages.extend(
-                (std::mem::replace(&mut payload, message.payload.clone()) != message.payload)
-                    .then_some(message),
-            );
+    /// Makes each recent cycle count as changed whose outcome differs from the published one.
+    fn invalidate_changed_outcomes(&mut self) -> Result<(), LedgerError> {
+        for published in &mut self.outcomes {
+            let revision = read_outcome_revision(&self.ledger, published.cycle)?;
+            if revision != published.revision
+                && let Some(row) = self.ledger.find_numbered_cycle(published.cycle)?
+                && self.ledger.assess_cycle(&row)?.outcome != published.outcome
+            {
+                self.cursor.invalidate_cycle(published.cycle);
+            }
+            published.revision = revision;
         }
-        if let Some(cycle) = revision.1.filter(|_| revision.1 != traced_cycle) {
-            messages.extend(
-                self.ledger
-                    .explain_cycle(cycle)?
-                    .map(|explanation| self.builder.build_explanation(&explanation)),
-            );
-        }
-        session.connection.publish_messages(messages).await?;
-        session.published_health = (revision, payload);
         Ok(())
     }
 
-    async fn publish_status(&self, session: &mut Session, status: &'static str) -> Result<(), MqttError> {
+    /// Publishes what has changed of the fleet's health, the explanation of a newly traced cycle, and that of the latest.
+    async fn publish_health(&mut self, session: &mut Session) -> Result<(), MqttError> {
+        let revision @ (report_number, traced_cycle) = self.ledger.read_health_revision()?;
+        if session.health_revision == Some(revision) {
+            return Ok(());
+        }
+        let mut messages = Vec::new();
+        if report_number.is_some() {
+            messages.push(self.builder.build_health(&self.ledger.read_latest_health()?));
+        }
+        let newly_traced_cycle = traced_cycle.filter(|_| traced_cycle != session.traced_cycle);
+        for cycle in newly_traced_cycle.into_iter().chain(self.ledger.find_latest_explained_cycle()?) {
+            let explanation = self.ledger.explain_cycle(cycle)?;
+            messages.extend(explanation.map(|explanation| self.builder.build_explanation(&explanation)));
+        }
+        messages.retain(|Message { topic, payload, .. }| {
+            session.payloads.insert(topic.clone(), payload.clone()).as_ref() != Some(payload)
+        });
+        session.connection.publish_messages(messages, &mut self.size_limit).await?;
+        (session.health_revision, session.traced_cycle) = (Some(revision), traced_cycle);
+        Ok(())
+    }
+
+    async fn publish_status(&mut self, session: &mut Session, status: &'static str) -> Result<(), MqttError> {
         if session.published_status.replace(status) != Some(status) {
-            session.connection.publish_messages(vec![self.builder.build_status(status)]).await?;
+            session
+                .connection
+                .publish_messages(vec![self.builder.build_status(status)], &mut self.size_limit)
+                .await?;
         }
         Ok(())
     }
@@ -194,9 +278,8 @@ impl Publisher {
     fn is_overdue(&mut self) -> Result<bool, LedgerError> {
         let Some((_, cycle)) = self.cursor.retained_round else { return Ok(true) };
         let Some(row) = self.ledger.find_numbered_cycle(cycle)? else { return Ok(true) };
-        let period_s = self.ledger.read_cycle_manifest(&row)?.mesh.get_policy().period.as_secs_f64();
         let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-        Ok(now_s > row.start_unix_s + OVERDUE_PERIOD_COUNT * period_s)
+        self.ledger.is_cycle_overdue(&row, now_s)
     }
 
     async fn publish_cycle(&mut self, connection: &mut Connection, cycle: u64) -> Result<(), MqttError> {
@@ -205,12 +288,14 @@ impl Publisher {
         let workflow = &manifest.mesh.get_manifest().workflow;
         let tracked_count = compute_tracked_count(manifest.mesh.get_policy().period);
         self.cursor.tracked_count = self.cursor.tracked_count.max(tracked_count);
+        let revision = read_outcome_revision(&self.ledger, cycle)?;
         let billed_cycle = self.ledger.read_billed_cycle(workflow, cycle)?;
+        let outcome = self.ledger.assess_billed_cycle(workflow, &billed_cycle)?.outcome;
         let is_latest = self.cursor.retained_round.is_none_or(|(round, _)| row.round >= round);
         let topics = BTreeSet::from_iter(
             billed_cycle.devices.iter().map(|device| self.builder.build_result_topic(device)),
         );
-        let results = self.builder.build_results(workflow, &billed_cycle, is_latest);
+        let results = self.builder.build_results(workflow, &billed_cycle, outcome, is_latest);
         let mut messages = Vec::new();
         if is_latest {
             // An empty payload deletes the retained result of a device that was retired, renamed or moved.
@@ -229,7 +314,10 @@ impl Publisher {
             ));
         }
         messages.extend(results);
-        connection.publish_messages(messages).await?;
+        connection.publish_messages(messages, &mut self.size_limit).await?;
+        self.outcomes.retain(|published| published.cycle != cycle);
+        self.outcomes.drain(..self.outcomes.len().saturating_sub(MAX_WATCHED_OUTCOME_COUNT - 1));
+        self.outcomes.push_back(PublishedOutcome { cycle, outcome, revision });
         if is_latest {
             (self.cursor.retained_round, self.cursor.retained_topics) = (Some((row.round, cycle)), topics);
         }

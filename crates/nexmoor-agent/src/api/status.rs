@@ -128,17 +128,17 @@ pub(crate) fn report_status(driver: &Driver) -> StatusReport {
         problems: Vec::new(),
         mesh_problems: Vec::from_iter(latest_answer.and_then(|answer| find_absence_problem(mesh, answer))),
     };
+    let (health, policy) = (driver.agent.build_health_report(), mesh.get_policy());
+    let (cycle, _) = policy.locate_cycle(std::time::Duration::from_millis(health.unix_ms));
     report.problems = find_problems(
         &report,
-        (
-            &mesh.get_manifest().workflow,
-            &DeviceHealthReport::from_report(mesh, &driver.agent.build_health_report()),
-        ),
+        (&mesh.get_manifest().workflow, &DeviceHealthReport::from_report(mesh, &health)),
         crate::problems::InputFaults {
             is_superseded: driver.submissions.is_input_superseded,
             is_dropped: status.is_input_dropped,
             is_expired: status.is_input_expired,
             has_conflict: status.has_input_conflict,
+            stale_age_s: crate::compute_stale_age_s(policy, cycle),
         },
         &DeviceName::from_nodes(mesh, &status.awaited_devices),
         &DeviceName::from_nodes(mesh, &status.members_with_disk_faults),

@@ -83,7 +83,7 @@ impl Health {
             latest: None,
             holder: None,
             store: ReportStore::new(generation),
-            steps: StepLogs::default(),
+            steps: StepLogs::new(environment.now),
             boot_time: environment.now,
         }
     }
@@ -147,11 +147,16 @@ impl Health {
         let verdicts = Vec::from_iter(list_verdicts(runtime));
         let environment = &mut runtime.environment;
         let (cycle, manifest) = (environment.get_cycle_position().cycle, environment.mesh.get_manifest());
+        let is_first_period = environment.now < self.boot_time + environment.get_cycle_position().period;
         (self.phase, self.has_sample) = (Phase::Sampled(cycle), true);
         for (index, neighbor) in environment.mesh.get_neighbors(environment.node).iter().enumerate() {
             let attempt_count = f32::from(manifest.radio.mac_retry_count) + 1.0;
             let planned_loss = libm::powf(manifest.links[neighbor.link_index as usize].loss, attempt_count);
-            self.links[index].take_sample(verdicts[index], links.get_link_statistics(index), planned_loss);
+            let (verdict, statistics) = (verdicts[index], links.get_link_statistics(index));
+            // The ends of a link start, and switch to a manifest, at different times, so it stays unmeasured.
+            if !(is_first_period && verdict == LinkCondition::Failed && statistics.frame_count == 0) {
+                self.links[index].take_sample(verdict, statistics, planned_loss);
+            }
         }
         let report = self.build_report(environment);
         let is_notable = report.has_fault() || report.device.staged_release.is_some();

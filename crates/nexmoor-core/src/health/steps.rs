@@ -6,10 +6,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::archive::RETENTION_TIME;
 use crate::environment::Environment;
 use crate::wire::{Item, RequestBody, Signable};
+use crate::{Instant, NodeId};
 
 /// The first and the latest steps of a cycle are kept, up to this number.
 const MAX_STEP_COUNT: usize = 32;
@@ -116,8 +116,9 @@ impl Signable for StepLog {
 }
 
 /// The logs of the recent cycles.
-#[derive(Default)]
 pub(super) struct StepLogs {
+    /// The boot, or the switch to the running manifest.
+    start_time: Instant,
     /// Oldest first.
     logs: VecDeque<StepLog>,
     /// With its cycle.
@@ -132,6 +133,10 @@ fn get_round_time(environment: &Environment) -> (u64, i32) {
 }
 
 impl StepLogs {
+    pub fn new(start_time: Instant) -> Self {
+        Self { start_time, logs: VecDeque::new(), latest_arrival: None }
+    }
+
     pub fn find_log(&self, cycle: u64) -> Option<&StepLog> {
         self.logs.iter().rfind(|log| log.cycle == cycle)
     }
@@ -149,6 +154,10 @@ impl StepLogs {
 
     pub fn record_step(&mut self, environment: &Environment, kind: StepKind) {
         let (cycle, time_ms) = get_round_time(environment);
+        // The device may have had the binding result before `start_time`, and its steps since then belong to another round.
+        if i128::from(time_ms) > (environment.now - self.start_time).as_millis() as i128 {
+            return;
+        }
         if self.logs.back().is_none_or(|log| log.cycle != cycle) {
             let retained_count =
                 RETENTION_TIME.as_millis() / environment.mesh.get_policy().period.as_millis().max(1);

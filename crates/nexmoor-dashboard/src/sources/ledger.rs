@@ -10,8 +10,8 @@ use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::{Mesh, Reason};
 use nexmoor_ledger::{
-    BilledCycle, CycleRow, DeviceRow, DeviceState, Gap, GapState, InputState, Ledger, LedgerError,
-    UnlistedDevice, find_allocation_stage, list_cycles_and_gaps,
+    BilledCycle, CycleAssessment, CycleRow, DeviceRow, DeviceState, Gap, GapState, InputState, Ledger,
+    LedgerError, UnlistedDevice, find_allocation_stage, list_cycles_and_gaps,
 };
 
 use crate::DashboardError;
@@ -19,7 +19,7 @@ use crate::health::HealthReader;
 use crate::layout::Layout;
 use crate::observation::{
     CycleResult, Delay, DeviceObservation, Failure, HISTORY_CYCLE_COUNT, InputObservation, Membership,
-    Observation, Outcome, ShownRound, StageAnswer, is_stage_failure,
+    Observation, Outcome, ShownRound, StageAnswer,
 };
 use crate::report::{Report, ReportRequest};
 use crate::snapshot::locate_cycle;
@@ -43,8 +43,8 @@ pub(super) struct LedgerReader {
     layout: Option<Arc<Layout>>,
     /// The cycle of `layout` that was read last.
     cached_cycle: Option<(CycleKey, Observation)>,
-    /// The reasons of the partial devices in the on-time history, by cycle, round and those counts.
-    cached_failures: BTreeMap<(u64, u64, [u64; 2]), Vec<Reason>>,
+    /// The assessments of the on-time history, by cycle, round, those counts and whether the cycle has a critical path.
+    cached_assessments: BTreeMap<(u64, u64, [u64; 2], bool), CycleAssessment>,
     /// The proofs read every cycle's row, so they are repeated only for another history.
     cached_roundless_cycles: Option<(HistoryKey, Vec<Range<u64>>)>,
     health: HealthReader,
@@ -82,22 +82,13 @@ fn convert_device(row: &DeviceRow) -> DeviceObservation {
     }
 }
 
-/// Returns the first stage failure among the `reasons` of a cycle. Its round has ended, so an unfinished stage counts too.
-fn find_recorded_failure(
-    layout: &Layout,
-    mut reasons: impl Iterator<Item = Reason> + Clone,
-) -> Option<Failure> {
-    let reason = reasons.clone().find(|reason| is_stage_failure(reason, layout.has_row_ranges()));
-    reason.or_else(|| reasons.find(|reason| *reason == Reason::InProgress)).map(Failure::new)
-}
-
 fn get_unix_time() -> f64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
 impl LedgerReader {
     pub fn open(path: &Path, registry: Registry) -> Result<Self, LedgerError> {
-        let (ledger, cached_failures) = (Ledger::open_for_reading(path)?, BTreeMap::new());
+        let (ledger, cached_assessments) = (Ledger::open_for_reading(path)?, BTreeMap::new());
         let health = HealthReader::default();
         Ok(Self {
             path: path.into(),
@@ -105,7 +96,7 @@ impl LedgerReader {
             ledger,
             layout: None,
             cached_cycle: None,
-            cached_failures,
+            cached_assessments,
             cached_roundless_cycles: None,
             health,
         })
@@ -144,7 +135,7 @@ impl LedgerReader {
         }
         let mut layout = Layout::new(mesh, &title);
         layout.observer = observer.and_then(|name| layout.index.get_node(name));
-        (self.cached_cycle, self.cached_failures, self.cached_roundless_cycles, self.health) =
+        (self.cached_cycle, self.cached_assessments, self.cached_roundless_cycles, self.health) =
             Default::default();
         self.layout.insert(Arc::new(layout)).clone()
     }
@@ -159,8 +150,9 @@ impl LedgerReader {
         layout: &Layout,
         cycle: u64,
     ) -> Result<(Observation, Vec<UnlistedDevice>), LedgerError> {
-        let BilledCycle { row, devices, unlisted_devices } =
-            self.ledger.read_billed_cycle(layout.get_workflow(), cycle)?;
+        let billed_cycle = self.ledger.read_billed_cycle(layout.get_workflow(), cycle)?;
+        let assessment = self.ledger.assess_billed_cycle(layout.get_workflow(), &billed_cycle)?;
+        let BilledCycle { row, devices, unlisted_devices } = billed_cycle;
         let unlisted_water = unlisted_devices.iter().map(|device| DeviceWater {
             amount: None,
             release: Release::Withheld,
@@ -195,7 +187,8 @@ impl LedgerReader {
             balances,
             round: Some(ShownRound { time_s, is_binding: true }),
             devices: devices.iter().map(convert_device).collect(),
-            failure: find_recorded_failure(layout, devices.iter().filter_map(|device| device.reason)),
+            failure: assessment.failure.map(Failure::new),
+            cycles: [(cycle, CycleResult::from_assessment(&assessment))].into(),
             delivery,
             membership: Some(Membership {
                 excluded: list_nodes(DeviceState::Excluded),
@@ -218,6 +211,9 @@ impl LedgerReader {
             // The rows stay readable without the workflow's processors, which only the detail needs.
             let replay = self.ledger.start_replay(&self.registry, row.cycle).ok();
             failure.detail = replay.and_then(|(_, replay)| replay.find_failure_message().map(String::from));
+        }
+        observation.cycles.clear();
+        if let Some(failure) = &observation.failure {
             observation.cycles.entry(row.cycle).or_default().failure = Some(failure.clone());
         }
         Ok(self.cached_cycle.insert((key, observation)).1.clone())
@@ -246,16 +242,6 @@ impl LedgerReader {
         }));
         devices.extend(water_by_name.into_values().chain(unlisted_water));
         Ok(Some(Delivery { devices, ..delivery }))
-    }
-
-    /// Returns each reason for which a device is partial in the cycle of `row`.
-    fn list_reasons(&mut self, row: &CycleRow) -> Result<Vec<Reason>, LedgerError> {
-        let (manifest, mut reasons) = (self.ledger.read_cycle_manifest(row)?, Vec::new());
-        let (_, devices) = self.ledger.read_cycle(&manifest.mesh.get_manifest().workflow, row.cycle)?;
-        for reason in devices.into_iter().filter_map(|device| device.reason) {
-            reasons.extend((!reasons.contains(&reason)).then_some(reason));
-        }
-        Ok(reasons)
     }
 
     /// Returns the cycles in `interval_s` for which the ledger proves that nothing was handed out.
@@ -299,28 +285,30 @@ impl LedgerReader {
             },
         };
         let history_s = layout.mesh.get_policy().period.as_secs_f64() * HISTORY_CYCLE_COUNT as f64;
-        let cached_failures = std::mem::take(&mut self.cached_failures);
+        let cached_assessments = std::mem::take(&mut self.cached_assessments);
         for row in self.ledger.list_cycles(time_s - history_s..time_s.next_up())? {
-            let CycleRow { cycle, round, duration_s, .. } = row;
-            let key = (cycle, round, self.count_evidence(cycle)?);
-            let reasons = match cached_failures.get(&key) {
-                Some(reasons) => reasons.clone(),
-                None => self.list_reasons(&row)?,
+            let CycleRow { cycle, round, .. } = row;
+            let key =
+                (cycle, round, self.count_evidence(cycle)?, self.ledger.find_settling_time(cycle)?.is_some());
+            let assessment = match cached_assessments.get(&key) {
+                Some(assessment) => *assessment,
+                None => self.ledger.assess_cycle(&row)?,
             };
-            let failure = find_recorded_failure(layout, reasons.iter().copied());
-            let result = observation.cycles.entry(cycle).or_default();
-            result.is_overdue = reasons.contains(&Reason::RoundOverdue);
-            self.cached_failures.insert(key, reasons);
-            (result.duration_s, result.failure) = (duration_s, result.failure.take().or(failure));
+            self.cached_assessments.insert(key, assessment);
+            let mut result = CycleResult::from_assessment(&assessment);
+            // The failure of the shown cycle has its detail.
+            result.failure =
+                observation.cycles.remove(&cycle).and_then(|shown| shown.failure).or(result.failure);
+            observation.cycles.insert(cycle, result);
         }
-        let key = (locate_cycle(layout, time_s).0, self.cached_failures.len());
+        let key = (locate_cycle(layout, time_s).0, self.cached_assessments.len());
         observation.roundless_cycles =
             self.list_roundless_cycles(key, &(time_s - history_s..time_s.next_up()))?;
         let health = self.health.read_view(
             &mut self.ledger,
             layout,
             locate_cycle(layout, time_s).0,
-            &mut observation.cycles,
+            &observation.cycles,
         )?;
         Ok(Observation { time_s, health, ..observation })
     }
@@ -399,13 +387,9 @@ impl LedgerReader {
             }
             if let Some(row) = row {
                 let layout = self.read_layout(row)?;
-                let (Observation { failure, delivery, devices, .. }, unlisted_devices) =
+                let (Observation { cycles, delivery, .. }, unlisted_devices) =
                     self.read_figures(&layout, row.cycle)?;
-                let is_overdue =
-                    devices.iter().any(|device| device.find_first_reason() == Some(Reason::RoundOverdue));
-                let result =
-                    CycleResult { duration_s: row.duration_s, pending_count: 0, is_overdue, failure };
-                report.add_cycle(&layout, (row.cycle, false), &result, delivery.as_ref());
+                report.add_cycle(&layout, (row.cycle, false), &cycles[&row.cycle], delivery.as_ref());
                 report.add_unlisted_devices(row.start_unix_s, &unlisted_devices);
             }
         }

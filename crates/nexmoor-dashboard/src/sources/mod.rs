@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use nexmoor_agent::Client;
 use nexmoor_agent::types::AnswerReport;
 use nexmoor_core::stage::Registry;
+use nexmoor_ledger::is_stage_failure;
 use nexmoor_testbed::cluster::ClusterHandle;
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
@@ -22,7 +23,7 @@ pub(crate) use self::testbed::LiveCluster;
 use self::testbed::Replay;
 use crate::DashboardError;
 use crate::layout::Layout;
-use crate::observation::{Failure, Observation, StageAnswer, is_stage_failure};
+use crate::observation::{Failure, Observation, StageAnswer};
 use crate::report::{Report, ReportRequest};
 
 /// What a dashboard shows.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use nexmoor_core::{NodeId, Reason, Round};
-use nexmoor_ledger::find_allocation_stage;
+use nexmoor_ledger::{find_allocation_stage, is_stage_failure};
 use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
 
 use super::binding::{BindingRound, RoundSummary};
@@ -13,7 +13,7 @@ use crate::allotments::Allotments;
 use crate::layout::Layout;
 use crate::observation::{
     CycleResult, Delay, DeviceObservation, Failure, HISTORY_CYCLE_COUNT, InputObservation, Membership,
-    Observation, Outcome, ShownRound, StageAnswer, is_running, is_stage_failure,
+    Observation, Outcome, ShownRound, StageAnswer, is_running,
 };
 use crate::report::{Report, ReportRequest};
 use crate::snapshot::locate_cycle;

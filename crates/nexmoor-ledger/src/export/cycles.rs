@@ -11,9 +11,13 @@ use super::output::CsvOutput;
 use super::{Exporter, Grouping, format_time};
 use crate::rows::{format_variant, join_columns};
 use crate::totals::Totals;
-use crate::{BilledCycle, CycleRow, DeviceRow, Gap, UnlistedDevice, Volumes, find_allocation_stage};
+use crate::{
+    BilledCycle, CycleAssessment, CycleRow, DeviceRow, Gap, UnlistedDevice, Volumes, find_allocation_stage,
+};
 
 const GAP_COLUMNS: [&str; 2] = ["gap_state", "gap_cycle_count"];
+/// Only [`Grouping::Cycle`] has these.
+const OUTCOME_COLUMNS: [&str; 2] = ["outcome", "settling_s"];
 const COUNT_COLUMNS: [&str; 8] = [
     "device_count",
     "settled_count",
@@ -43,16 +47,16 @@ pub(super) fn list_columns(workflow: &Workflow, grouping: Grouping) -> Vec<Strin
 /// Returns the sums of each farm, or with [`Grouping::Cycle`] those of all devices.
 fn sum_groups(
     grouping: Grouping,
-    listed: Option<(&Workflow, &[DeviceRow])>,
+    listed: Option<(&Workflow, u64, &[DeviceRow])>,
     unlisted_devices: &[UnlistedDevice],
 ) -> BTreeMap<Option<String>, Totals> {
     let (mut groups, mut farm_names) = (BTreeMap::<_, Totals>::new(), GroupNames::default());
     let mut get_key =
         |farm: &str| (grouping == Grouping::Farm).then(|| farm_names.unify_name(farm).to_string());
-    if let Some((workflow, devices)) = listed {
-        devices
-            .iter()
-            .for_each(|device| groups.entry(get_key(&device.farm)).or_default().add_device(workflow, device));
+    if let Some((workflow, cycle, devices)) = listed {
+        devices.iter().for_each(|device| {
+            groups.entry(get_key(&device.farm)).or_default().add_device(workflow, cycle, device)
+        });
     }
     for device in unlisted_devices {
         groups.entry(get_key(&device.farm)).or_default().volumes += device.volumes;
@@ -71,6 +75,9 @@ impl<W: Write> CycleExporter<W> {
     /// `columns` is the union of [`list_columns`] over the exported manifests.
     pub fn new(output: W, is_plain: bool, grouping: Grouping, mut columns: Vec<String>) -> io::Result<Self> {
         columns.extend(GAP_COLUMNS.map(String::from));
+        if grouping == Grouping::Cycle {
+            columns.extend(OUTCOME_COLUMNS.map(String::from));
+        }
         let header = ["cycle".into(), "start_utc".into()].into_iter().chain(columns.clone());
         Ok(Self { output: CsvOutput::new(output, is_plain, header)?, grouping, columns })
     }
@@ -109,7 +116,12 @@ impl<W: Write> Exporter for CycleExporter<W> {
         self.write_line((gap.cycles.start, gap.start_unix_s), &GAP_COLUMNS, &values)
     }
 
-    fn add_recorded_cycle(&mut self, workflow: &Workflow, cycle: &BilledCycle) -> io::Result<()> {
+    fn add_recorded_cycle(
+        &mut self,
+        workflow: &Workflow,
+        cycle: &BilledCycle,
+        assessment: &CycleAssessment,
+    ) -> io::Result<()> {
         let BilledCycle { row, devices, unlisted_devices } = cycle;
         let (time, names) = ((row.cycle, row.start_unix_s), list_columns(workflow, self.grouping));
         let has_allocation = find_allocation_stage(workflow).is_some();
@@ -123,13 +135,17 @@ impl<W: Write> Exporter for CycleExporter<W> {
             }
             return self.add_unrecorded_cycle(time, unlisted_devices);
         }
-        for (farm, totals) in sum_groups(self.grouping, Some((workflow, devices)), unlisted_devices) {
+        let names = [names, OUTCOME_COLUMNS.map(String::from).into()].concat();
+        let outcome = [format_variant(assessment.outcome).into(), assessment.duration_s.into()];
+        for (farm, totals) in
+            sum_groups(self.grouping, Some((workflow, row.cycle, devices)), unlisted_devices)
+        {
             let counts = ([totals.device_count].into_iter().chain(totals.state_counts))
                 .chain([totals.no_input_count, totals.stale_input_count]);
             let sums = counts.map(|count| Value::Integer(count as i64)).chain(list_volumes(&totals.volumes));
             let values: Vec<Value> = match farm {
                 Some(farm) => [farm.into()].into_iter().chain(sums).collect(),
-                None => sums.chain(row.list_values().split_off(2)).collect(),
+                None => sums.chain(row.list_values().split_off(2)).chain(outcome.clone()).collect(),
             };
             self.write_line(time, &names, &values)?;
         }

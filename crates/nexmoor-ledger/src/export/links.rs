@@ -7,7 +7,6 @@ use rusqlite::types::Value;
 
 use super::ExportOptions;
 use super::output::CsvOutput;
-use crate::rows::format_variant;
 use crate::{Ledger, LedgerError};
 
 const COLUMNS: [&str; 9] = [
@@ -55,7 +54,7 @@ pub fn export_links(
         let link = health.build_link_state(link);
         let quality = link.measured.unwrap_or(link.planned);
         unmeasured_count += usize::from(link.measured.is_none());
-        let condition = link.reported_unix_s.map_or("unknown".into(), |_| format_variant(link.condition));
+        let condition = link.format_condition();
         let values: [Value; COLUMNS.len()] = [
             link.node_a.into(),
             link.node_b.into(),

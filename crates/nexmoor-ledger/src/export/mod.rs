@@ -22,8 +22,8 @@ use self::periods::PeriodExporter;
 use crate::receipts::read_offers;
 use crate::valve_reports::MAX_LAG_CYCLE_COUNT;
 use crate::{
-    BilledCycle, CycleRow, DeviceRow, DeviceState, Gap, Ledger, LedgerError, LedgerManifest, MissingReports,
-    UnlistedDevice, Volumes, find_allocation_stage, list_cycles_and_gaps,
+    BilledCycle, CycleAssessment, CycleRow, DeviceRow, DeviceState, Gap, Ledger, LedgerError, LedgerManifest,
+    MissingReports, UnlistedDevice, Volumes, find_allocation_stage, list_cycles_and_gaps,
 };
 
 /// The last second that RFC 3339 can state.
@@ -160,7 +160,12 @@ pub fn parse_time(text: &str) -> Result<f64, &'static str> {
 trait Exporter {
     fn add_gap(&mut self, gap: &Gap) -> io::Result<()>;
 
-    fn add_recorded_cycle(&mut self, workflow: &Workflow, cycle: &BilledCycle) -> io::Result<()>;
+    fn add_recorded_cycle(
+        &mut self,
+        workflow: &Workflow,
+        cycle: &BilledCycle,
+        assessment: &CycleAssessment,
+    ) -> io::Result<()>;
 
     /// `time` is the cycle and the Unix time of its start.
     fn add_unrecorded_cycle(&mut self, time: (u64, f64), devices: &[UnlistedDevice]) -> io::Result<()>;
@@ -248,6 +253,7 @@ pub fn export_csv(
                 let manifest = ledger.read_cycle_manifest(row)?;
                 let workflow = &manifest.mesh.get_manifest().workflow;
                 let mut cycle = ledger.read_billed_cycle(workflow, row.cycle)?;
+                let assessment = ledger.assess_billed_cycle(workflow, &cycle)?;
                 unconfirmed_cycles.extend(find_unconfirmed_devices(
                     ledger,
                     &manifest,
@@ -263,7 +269,7 @@ pub fn export_csv(
                 {
                     overrun_cycles.push(row.cycle);
                 }
-                exporter.add_recorded_cycle(workflow, &cycle)?;
+                exporter.add_recorded_cycle(workflow, &cycle, &assessment)?;
             }
             Item::Unrecorded(cycle) => {
                 let mut devices = ledger.read_unrecorded_cycle(cycle)?;

@@ -9,7 +9,7 @@ use rusqlite::types::Value;
 
 use super::output::CsvOutput;
 use super::{Exporter, Grouping, MAX_UNIX_S, format_time};
-use crate::{BilledCycle, Gap, GapState, UnlistedDevice, Volumes};
+use crate::{BilledCycle, CycleAssessment, Gap, GapState, UnlistedDevice, Volumes};
 
 const DAY_S: f64 = 86_400.0;
 /// It exceeds the rounding error of a Unix time.
@@ -100,7 +100,12 @@ impl<W: Write> Exporter for PeriodExporter<W> {
         Ok(())
     }
 
-    fn add_recorded_cycle(&mut self, _: &Workflow, cycle: &BilledCycle) -> io::Result<()> {
+    fn add_recorded_cycle(
+        &mut self,
+        _: &Workflow,
+        cycle: &BilledCycle,
+        _: &CycleAssessment,
+    ) -> io::Result<()> {
         for device in &cycle.devices {
             self.add_volumes(cycle.row.start_unix_s, [&device.device, &device.farm], device.volumes);
         }

@@ -3,13 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use nexmoor_agent::explanation::explain_reason;
 use nexmoor_core::health::{LinkCondition, StepKind};
-use nexmoor_core::{Mesh, NodeId};
+use nexmoor_core::{Mesh, NodeId, Reason};
 use serde::Serialize;
 
-use super::{DeviceProblems, LinkState, PathStep};
+use super::{CycleAssessment, CycleOutcome, DeviceProblems, LinkState, PathStep};
 use crate::rows::format_variant;
-use crate::{DeviceState, Ledger, LedgerError};
+use crate::{CycleRow, Ledger, LedgerError};
 
 /// A faulty link that is farther than this from the longest delay is not named as its cause.
 const MAX_CAUSE_HOP_COUNT: usize = 3;
@@ -48,8 +49,16 @@ pub struct CycleExplanation {
     pub duration_s: Option<f64>,
     /// The workflow's `deadline`.
     pub deadline_s: f64,
-    /// Whether the result came after the deadline, or never.
+    /// How it has ended.
+    pub outcome: CycleOutcome,
+    /// Why a stage has no result.
+    pub failure: Option<Reason>,
+    /// The devices that state that the result had not reached them at the end of the cycle.
+    pub overdue_count: usize,
+    /// Whether the full result came after the deadline, or never.
     pub is_late: bool,
+    /// The version of its manifest, if the recorded cycle before it had another one.
+    pub new_manifest_version: Option<u32>,
     /// For people: the longest delay, and the link that probably caused it.
     pub cause: String,
     /// The critical path, oldest first.
@@ -166,7 +175,18 @@ impl SuspectLink {
 
 impl CycleExplanation {
     fn describe_cause(&self, longest: Option<&Delay<'_>>) -> String {
-        let mut sentences = Vec::from_iter(longest.map(|delay| format!("{}.", delay.description)));
+        let mut sentences = Vec::from_iter(self.failure.map(|reason| match reason {
+            Reason::InProgress => "The recorded round lacks the result of a stage.".into(),
+            _ => format!(
+                "A stage has no result ({}). {}",
+                format_variant(reason),
+                explain_reason(reason).cause
+            ),
+        }));
+        sentences.extend((self.overdue_count > 0).then(|| {
+            format!("The result has not reached {} of the devices within the cycle.", self.overdue_count)
+        }));
+        sentences.extend(longest.map(|delay| format!("{}.", delay.description)));
         match self.steps.last() {
             None => sentences.push("The ledger has no steps of this cycle.".into()),
             Some(PathStep { kind: StepKind::Settled, .. }) => {}
@@ -176,9 +196,20 @@ impl CycleExplanation {
                 path[0]
             )),
         }
-        if let Some(suspect) =
-            self.links.first().filter(|suspect| self.is_late && suspect.is_plausible_cause())
-        {
+        // No link causes the failure of a stage.
+        if !self.is_late || self.failure.is_some_and(|reason| reason != Reason::InProgress) {
+            return sentences.join(" ");
+        }
+        sentences.extend(self.new_manifest_version.map(|version| {
+            format!("Probable cause: this is the first cycle under manifest {version}, and a round waits for the switch.")
+        }));
+        // A switch interrupts the links, so only a degraded one is a further cause.
+        let is_cause = |suspect: &&SuspectLink| {
+            suspect.is_plausible_cause()
+                && (self.new_manifest_version.is_none() || suspect.link.condition == LinkCondition::Degraded)
+        };
+        if let Some(suspect) = self.links.iter().find(is_cause) {
+            let label = if self.new_manifest_version.is_some() { "Further" } else { "Probable" };
             let evidence = match suspect.hop_count {
                 _ if suspect.detour_s > suspect.crossing_s => {
                     format!("The round spent {:.1} s on detours around it", suspect.detour_s)
@@ -189,11 +220,11 @@ impl CycleExplanation {
                 Some(hop_count) => format!("Its distance from that delay is {hop_count} hops"),
                 None => "It is degraded, or has just changed".into(),
             };
-            sentences.push(format!("Probable cause: {}. {evidence}.", suspect.link.describe_link()));
+            sentences.push(format!("{label} cause: {}. {evidence}.", suspect.link.describe_link()));
             let is_absent = |name: &&String| self.absent_devices.contains(name);
             let absent_end = [&suspect.link.node_a, &suspect.link.node_b].into_iter().find(is_absent);
             sentences.extend(absent_end.map(|name| format!("The round has not heard device {name}.")));
-        } else if self.is_late {
+        } else if self.new_manifest_version.is_none() {
             sentences.push("No faulty link is known near that delay.".into());
         }
         sentences.join(" ")
@@ -202,12 +233,20 @@ impl CycleExplanation {
 
 impl Ledger {
     /// Returns the manifest under which `cycle` ran, or else that of the recorded cycle before it.
-    fn find_cycle_mesh(&mut self, cycle: u64) -> Result<Arc<Mesh>, LedgerError> {
+    pub(super) fn find_cycle_mesh(&mut self, cycle: u64) -> Result<Arc<Mesh>, LedgerError> {
         let manifest = match self.select_cycles("cycle <= ? ORDER BY cycle DESC LIMIT 1", [cycle])?.pop() {
             Some(row) => self.read_cycle_manifest(&row)?,
             None => self.read_latest_manifest()?,
         };
         Ok(manifest.mesh.clone())
+    }
+
+    /// Returns the manifest version of `row`, if the recorded round before it had another one.
+    fn find_new_manifest_version(&self, row: &CycleRow) -> Result<Option<u32>, LedgerError> {
+        let previous = self.select_cycles("round < ? ORDER BY round DESC LIMIT 1", [row.round])?.pop();
+        Ok(previous
+            .filter(|previous| previous.manifest_version != row.manifest_version)
+            .map(|_| row.manifest_version))
     }
 
     /// Returns the explanation of `cycle`, or `None` if the ledger has neither its round nor its steps.
@@ -256,23 +295,23 @@ impl Ledger {
                 .total_cmp(&first.get_implicated_s())
                 .then(rank_link(first).cmp(&rank_link(second)))
         });
-        let settled_s =
-            steps.last().filter(|step| step.kind == StepKind::Settled).and_then(|step| step.sent_s);
-        let duration_s = row.iter().filter_map(|row| row.duration_s).chain(settled_s).reduce(f64::max);
-        let query = "SELECT device FROM devices WHERE cycle = ? AND state = ? ORDER BY device_index";
+        let CycleAssessment { outcome, duration_s, failure, overdue_count } =
+            self.assess_numbered_cycle(cycle)?;
         let mut explanation = CycleExplanation {
             cycle,
             start_unix_s,
             is_recorded: row.is_some(),
             duration_s,
             deadline_s: policy.deadline.as_secs_f64(),
-            is_late: duration_s
-                .map_or(!steps.is_empty(), |duration_s| duration_s > policy.deadline.as_secs_f64()),
+            outcome,
+            failure,
+            overdue_count,
+            is_late: outcome.is_late(),
+            new_manifest_version: row.as_ref().map_or(Ok(None), |row| self.find_new_manifest_version(row))?,
             cause: String::new(),
             steps: steps.clone(),
             links,
-            absent_devices: self
-                .query_rows(query, (cycle, format_variant(DeviceState::Absent)), |row| row.get(0))?,
+            absent_devices: self.list_absent_devices(cycle)?,
             devices: health.list_device_problems(),
         };
         explanation.cause = explanation.describe_cause(longest);
@@ -284,10 +323,5 @@ impl Ledger {
         let cycle = self.find_cycle(unix_s)?.map_or(0, |row| row.cycle);
         let time = std::time::Duration::try_from_secs_f64(unix_s).unwrap_or_default();
         Ok(self.find_cycle_mesh(cycle)?.get_policy().locate_cycle(time).0)
-    }
-
-    /// Returns the latest cycle with a critical path, or without any the latest recorded one.
-    pub fn find_latest_explained_cycle(&self) -> Result<Option<u64>, LedgerError> {
-        Ok(self.read_health_revision()?.1.or(self.find_cycle(f64::MAX)?.map(|row| row.cycle)))
     }
 }

@@ -15,6 +15,7 @@ use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::de::DeserializeOwned;
 
 use super::critical_path::find_critical_path;
+use super::tables::{CLOCK_TOLERANCE_S, replaces_latest};
 use super::{FleetHealth, PathStep};
 use crate::writer::LedgerWriter;
 use crate::{ArchiveSource, LedgerError};
@@ -132,18 +133,27 @@ impl HealthRecorder {
         }
     }
 
-    fn accept_report(&mut self, signed: &Signed<HealthReport>, now_s: f64) {
-        let mesh = &self.fleet.mesh;
-        if signed.content.is_well_formed(mesh) && signed.verify(mesh, &SoftwareVerifier) {
-            let mut report = DeviceHealthReport::from_report(mesh, &signed.content);
-            // A time in the future would hide the device's later reports.
-            report.unix_s = report.unix_s.min(now_s);
-            let latest = &mut self.fleet.reports[signed.content.node.to_index()];
-            if latest.as_ref().is_none_or(|latest| latest.unix_s <= report.unix_s) {
-                *latest = Some(report.clone());
-            }
-            self.unsaved_reports.push(report);
+    /// Takes a report that a holder has kept if `is_held`, or else the device's reply to the sweep.
+    fn accept_report(&mut self, signed: &Signed<HealthReport>, now_s: f64, is_held: bool) {
+        let (mesh, index) = (&self.fleet.mesh, signed.content.node.to_index());
+        if !(signed.content.is_well_formed(mesh) && signed.verify(mesh, &SoftwareVerifier)) {
+            return;
         }
+        let (mut report, limit_s) =
+            (DeviceHealthReport::from_report(mesh, &signed.content), now_s + CLOCK_TOLERANCE_S);
+        if is_held && report.unix_s > limit_s {
+            // Its age is unknown, so the sweep asks the device.
+            self.swept_s[index] = None;
+            return;
+        }
+        // A reply is current, whatever the device's clock shows.
+        let is_misdated = !is_held && report.unix_s < now_s - mesh.get_policy().period.as_secs_f64();
+        report.unix_s = if is_misdated { now_s } else { report.unix_s.min(now_s) };
+        let latest = &mut self.fleet.reports[index];
+        if replaces_latest(report.unix_s, latest.as_ref().map(|latest| latest.unix_s), limit_s) {
+            *latest = Some(report.clone());
+        }
+        self.unsaved_reports.push(report);
     }
 
     fn poll_holders(
@@ -170,7 +180,7 @@ impl HealthRecorder {
                 Some(None) => holder.checked_s = Some(now_s),
                 Some(Some(page)) => {
                     holder.record_page(&page, now_s, interval_s);
-                    page.reports.iter().for_each(|signed| self.accept_report(signed, now_s));
+                    page.reports.iter().for_each(|signed| self.accept_report(signed, now_s, true));
                 }
             }
         }
@@ -213,7 +223,7 @@ impl HealthRecorder {
             if let Some(signed) =
                 poll_value(source, get_name(&self.fleet.mesh, node), (PartKey::HEALTH_REGION, 0))?
             {
-                signed.iter().for_each(|signed| self.accept_report(signed, archive.mesh_unix_s));
+                signed.iter().for_each(|signed| self.accept_report(signed, archive.mesh_unix_s, false));
                 self.swept_s[node.to_index()] = Some(archive.mesh_unix_s);
                 self.sweep.1.remove(index);
             }
@@ -285,15 +295,16 @@ impl HealthRecorder {
     }
 
     /// Writes what has arrived. A failure loses only the oldest reports, and the writer reports it.
-    fn write_changes(&mut self, writer: &LedgerWriter, now_s: f64) {
+    fn write_changes(&mut self, writer: &LedgerWriter, (cycle, now_s): (u64, f64)) {
         let has_changes = !(self.unsaved_reports.is_empty() && self.unsaved_paths.is_empty());
         if has_changes
             && writer.get_stored_cycles().is_some()
             && (now_s - self.written_s).abs() >= WRITE_INTERVAL_S
         {
             self.written_s = now_s;
-            let write =
-                |mut ledger: crate::Ledger| ledger.insert_health(&self.unsaved_reports, &self.unsaved_paths);
+            let write = |mut ledger: crate::Ledger| {
+                ledger.insert_health(&self.unsaved_reports, &self.unsaved_paths, (cycle, now_s))
+            };
             if writer.open_ledger(true).and_then(write).is_ok() {
                 (self.unsaved_reports, self.unsaved_paths) = Default::default();
             }
@@ -309,15 +320,16 @@ impl HealthRecorder {
         archive: &ArchiveReport,
         writer: &LedgerWriter,
     ) -> Result<(), LedgerError> {
-        self.write_changes(writer, archive.mesh_unix_s);
         let policy = self.fleet.mesh.get_policy();
         let (cycle, elapsed) =
             policy.locate_cycle(Duration::try_from_secs_f64(archive.mesh_unix_s).unwrap_or_default());
-        let is_traceable =
-            archive.finished_cycle == cycle && elapsed >= policy.period.mul_f64(TRACE_START_FRACTION);
+        // A plan's `period` applies only from a later cycle on.
+        let period = policy.get_segment(cycle).period;
+        let is_traceable = archive.finished_cycle == cycle && elapsed >= period.mul_f64(TRACE_START_FRACTION);
+        self.write_changes(writer, (cycle, archive.mesh_unix_s));
         self.poll_holders(source, archive)?;
         // The devices sample their links after the round.
-        if elapsed >= self.fleet.mesh.get_policy().period / 2 {
+        if elapsed >= period / 2 {
             self.poll_devices(source, archive, cycle)?;
         }
         self.poll_trace(source, archive, cycle.saturating_sub((!is_traceable).into()))

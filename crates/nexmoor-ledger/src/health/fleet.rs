@@ -1,5 +1,6 @@
 //! The condition of every device and link at one time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use nexmoor_agent::types::{DeviceHealthReport, LinkQuality};
@@ -9,7 +10,8 @@ use nexmoor_core::{Mesh, NodeId};
 use serde::Serialize;
 
 use crate::recorder::list_names;
-use crate::{Ledger, LedgerError};
+use crate::rows::format_variant;
+use crate::{DeviceState, Ledger, LedgerError};
 
 /// A link, as both ends have last reported it.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -27,11 +29,16 @@ pub struct LinkState {
     pub measured: Option<LinkQuality>,
     /// What the manifest states.
     pub planned: LinkQuality,
-    /// The time of the latest report with that condition, or `None` if neither end has reported.
+    /// The time of the latest report with that condition, or `None` if neither end has rated the link.
     pub reported_unix_s: Option<f64>,
 }
 
 impl LinkState {
+    /// Returns the name of the condition, which is `unknown` if neither end has rated the link.
+    pub fn format_condition(&self) -> String {
+        self.reported_unix_s.map_or("unknown".into(), |_| format_variant(self.condition))
+    }
+
     /// Returns, for example, `link 25 to 31 is degraded (70% loss, 500 ms; planned: 20% loss, 30 ms)`.
     pub fn describe_link(&self) -> String {
         let state = match (self.condition, self.measured) {
@@ -82,7 +89,9 @@ impl FleetHealth {
             link.nodes.map(|node| self.mesh.get_manifest().devices[node.to_index()].name.to_string());
         let find_end = |(node, neighbor): (NodeId, &String)| {
             let report = self.reports[node.to_index()].as_ref()?;
-            Some((report.unix_s, report.links.iter().find(|link| link.neighbor.0 == *neighbor)?))
+            let end = report.links.iter().find(|link| link.neighbor.0 == *neighbor)?;
+            // A link is `Good` before its first sample.
+            (end.frame_count > 0 || end.condition != LinkCondition::Good).then_some((report.unix_s, end))
         };
         let mut ends = Vec::from_iter(
             [(link.nodes[0], &node_b), (link.nodes[1], &node_a)].into_iter().filter_map(find_end),
@@ -135,9 +144,25 @@ impl Ledger {
         Ok(FleetHealth { mesh: mesh.clone(), reports })
     }
 
-    /// Returns the latest reports under the stored manifest with the highest version.
+    /// Returns the latest reports under the stored manifest with the highest version. A device that is absent from the latest
+    /// cycle can report no failure, so its `Good` links are left out.
     pub fn read_latest_health(&mut self) -> Result<FleetHealth, LedgerError> {
         let mesh = self.read_latest_manifest()?.mesh.clone();
-        self.read_fleet_health(&mesh, f64::MAX)
+        let mut health = self.read_fleet_health(&mesh, f64::MAX)?;
+        if let Some(row) = self.find_latest_cycle()? {
+            let absent_devices = BTreeSet::from_iter(self.list_absent_devices(row.cycle)?);
+            for report in
+                health.reports.iter_mut().flatten().filter(|report| absent_devices.contains(&report.device.0))
+            {
+                report.links.retain(|link| link.condition != LinkCondition::Good);
+            }
+        }
+        Ok(health)
+    }
+
+    /// Returns the names of the devices that the round of `cycle` has not heard.
+    pub(super) fn list_absent_devices(&self, cycle: u64) -> Result<Vec<String>, LedgerError> {
+        let query = "SELECT device FROM devices WHERE cycle = ? AND state = ? ORDER BY device_index";
+        self.query_rows(query, (cycle, format_variant(DeviceState::Absent)), |row| row.get(0))
     }
 }

@@ -10,9 +10,9 @@ use axum::routing::get;
 use nexmoor_core::health::LinkCondition;
 use prometheus::{GaugeVec, Opts, Registry, TextEncoder};
 
-use super::FleetHealth;
+use super::{CycleAssessment, CycleOutcome, FleetHealth};
 use crate::rows::format_variant;
-use crate::{CycleRow, DeviceState, Ledger, LedgerError};
+use crate::{BilledCycle, DeviceState, Ledger, LedgerError};
 
 /// Shorter than Prometheus's default timeout of a scrape.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,8 +29,16 @@ impl Gauges {
         self.add_gauge(name, help, &[]).map(|gauge| gauge.with_label_values::<&str>(&[]).set(value))
     }
 
-    /// `devices` has the name, the farm and the state of each device in the cycle of `row`.
-    fn add_cycle(&self, row: &CycleRow, devices: &[[String; 3]]) -> prometheus::Result<()> {
+    fn add_cycle(
+        &self,
+        BilledCycle { row, devices, .. }: &BilledCycle,
+        outcome: CycleOutcome,
+    ) -> prometheus::Result<()> {
+        let outcomes =
+            self.add_gauge("cycle_outcome", "1 for the outcome of the latest recorded cycle", &["outcome"])?;
+        for other in [CycleOutcome::OnTime, CycleOutcome::Late, CycleOutcome::Untimed, CycleOutcome::Failed] {
+            outcomes.with_label_values(&[format_variant(other)]).set((other == outcome).into());
+        }
         self.add_value(
             "cycle_start_timestamp_seconds",
             "When the latest recorded cycle began",
@@ -46,19 +54,17 @@ impl Gauges {
         let labels = ["device", "farm", "state"];
         let unsettled =
             self.add_gauge("device_unsettled", "1 for each device with another state than settled", &labels)?;
-        for device @ [.., state] in devices {
-            counts.with_label_values(&[state]).inc();
-            if *state != format_variant(Settled) {
-                unsettled.with_label_values(device).set(1.0);
+        for device in devices {
+            let state = format_variant(device.state);
+            counts.with_label_values(&[&state]).inc();
+            if device.state != Settled {
+                unsettled.with_label_values(&[&device.device, &device.farm, &state]).set(1.0);
             }
         }
         Ok(())
     }
 
     fn add_health(&self, health: &FleetHealth) -> prometheus::Result<()> {
-        let policy = health.mesh.get_policy();
-        self.add_value("period_seconds", "The workflow's period", policy.period.as_secs_f64())?;
-        self.add_value("deadline_seconds", "The workflow's deadline", policy.deadline.as_secs_f64())?;
         let help = "The devices by their running and their staged release; both are empty without a report";
         let releases = self.add_gauge("release_devices", help, &["release", "staged_release"])?;
         for report in &health.reports {
@@ -81,6 +87,7 @@ impl Gauges {
         {
             counts.with_label_values(&[format_variant(condition)]).set(0.0);
         }
+        counts.with_label_values(&["unknown"]).set(0.0);
         let faults = self.add_gauge(
             "link_fault",
             "1 for each link that is not good",
@@ -90,7 +97,7 @@ impl Gauges {
         let delays =
             self.add_gauge("link_delay_seconds", "A link's measured one-way delay", &["node_a", "node_b"])?;
         for link in health.list_links() {
-            let (ends, condition) = ([&link.node_a, &link.node_b], format_variant(link.condition));
+            let (ends, condition) = ([&link.node_a, &link.node_b], link.format_condition());
             counts.with_label_values(&[&condition]).inc();
             if link.condition != LinkCondition::Good {
                 faults.with_label_values(&[ends[0], ends[1], &condition]).set(1.0);
@@ -107,21 +114,38 @@ impl Gauges {
 /// Returns the metrics of the latest cycle and the latest reports in `ledger`, in Prometheus's text format.
 pub fn format_metrics(ledger: &mut Ledger) -> Result<String, LedgerError> {
     let (health, row, gauges) =
-        (ledger.read_latest_health()?, ledger.find_cycle(f64::MAX)?, Gauges(Registry::new()));
-    let query = "SELECT device, farm, state FROM devices WHERE cycle = ?";
-    let read_devices = |row: &CycleRow| {
-        ledger.query_cycle_rows(query, row.cycle, |row| Ok([row.get(0)?, row.get(1)?, row.get(2)?]))
+        (ledger.read_latest_health()?, ledger.find_latest_cycle()?, Gauges(Registry::new()));
+    let (period, mut deadline) =
+        (ledger.compute_monitored_period(row.as_ref())?, health.mesh.get_policy().deadline);
+    let mut latest = None;
+    if let Some(row) = row {
+        let manifest = ledger.read_cycle_manifest(&row)?;
+        let workflow = &manifest.mesh.get_manifest().workflow;
+        let cycle = ledger.read_billed_cycle(workflow, row.cycle)?;
+        deadline = workflow.policy.deadline;
+        latest = Some((ledger.assess_billed_cycle(workflow, &cycle)?.outcome, cycle));
+    }
+    let traced =
+        ledger.find_latest_traced_cycle()?.map(|cycle| ledger.assess_numbered_cycle(cycle)).transpose()?;
+    let add_traced_cycle = |traced: CycleAssessment| {
+        let help = "The same for the slowest device that was asked, in the latest traced cycle, or +Inf";
+        gauges.add_value("cycle_settling_seconds", help, traced.duration_s.unwrap_or(f64::INFINITY))?;
+        let help = "1 if the latest traced cycle was late, or has no result";
+        gauges.add_value("traced_cycle_late", help, traced.outcome.is_late().into())
     };
-    let devices = row.as_ref().map(read_devices).transpose()?.unwrap_or_default();
-    let traced_cycle = ledger.read_health_revision()?.1.unwrap_or(0);
-    let settling_s =
-        ledger.list_settling_times(traced_cycle..traced_cycle + 1)?.pop_last().map(|(_, time_s)| time_s);
-    let help = "The same for the slowest device that was asked, in the latest traced cycle, or +Inf";
     (gauges.add_health(&health))
         .and_then(|()| {
-            settling_s.map_or(Ok(()), |time_s| gauges.add_value("cycle_settling_seconds", help, time_s))
+            gauges.add_value("period_seconds", "The length of the cycles that are due", period.as_secs_f64())
         })
-        .and_then(|()| row.map_or(Ok(()), |row| gauges.add_cycle(&row, &devices)))
+        .and_then(|()| {
+            gauges.add_value(
+                "deadline_seconds",
+                "The deadline of the latest recorded cycle",
+                deadline.as_secs_f64(),
+            )
+        })
+        .and_then(|()| traced.map_or(Ok(()), add_traced_cycle))
+        .and_then(|()| latest.map_or(Ok(()), |(outcome, cycle)| gauges.add_cycle(&cycle, outcome)))
         .and_then(|()| TextEncoder::new().encode_to_string(&gauges.0.gather()))
         .map_err(|error| LedgerError::Invalid(format!("the metrics cannot be encoded: {error}")))
 }
@@ -132,16 +156,20 @@ pub fn serve_metrics(path: PathBuf, listener: TcpListener) -> Result<(), LedgerE
     listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     // The open ledger keeps its decoded manifest from one scrape to the next.
-    let ledger = Arc::new(Mutex::new(Ledger::open_for_reading(&path)?));
+    let ledger = Arc::new(Mutex::new(None::<Ledger>));
     let get_metrics = async move || {
         let mut ledger = ledger.lock().unwrap_or_else(PoisonError::into_inner);
-        (ledger.reopen_for_reading(&path, LOCK_TIMEOUT).and_then(|()| format_metrics(&mut ledger)))
+        let opened = match &mut *ledger {
+            Some(ledger) => ledger.reopen_for_reading(&path, LOCK_TIMEOUT).map(|()| ledger),
+            None => Ledger::open(&path, false, LOCK_TIMEOUT).map(|opened| ledger.insert(opened)),
+        };
+        (opened.and_then(format_metrics))
             .map(|text| ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
             .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
     };
     let router = axum::Router::new().route("/metrics", get(get_metrics));
     std::thread::Builder::new()
         .name("metrics".into())
-        .spawn(move || runtime.block_on(axum::serve(listener, router).into_future()))?;
+        .spawn(move || runtime.block_on(nexmoor_agent::serve_page_routes(listener, router)))?;
     Ok(())
 }

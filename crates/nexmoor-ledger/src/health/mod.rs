@@ -8,6 +8,7 @@ mod explanation;
 mod fetch;
 mod fleet;
 mod metrics;
+mod outcome;
 mod tables;
 
 pub use self::critical_path::PathStep;
@@ -15,4 +16,5 @@ pub use self::explanation::{CycleExplanation, SuspectLink};
 pub(crate) use self::fetch::HealthRecorder;
 pub use self::fleet::{DeviceProblems, FleetHealth, LinkState};
 pub use self::metrics::{format_metrics, serve_metrics};
+pub use self::outcome::{CycleAssessment, CycleOutcome, has_row_ranges, is_stage_failure};
 pub(crate) use self::tables::delete_health;

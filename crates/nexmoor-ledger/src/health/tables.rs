@@ -1,4 +1,7 @@
 //! The tables of health reports and critical paths. The first write creates them, so any ledger may lack them.
+//!
+//! Invariant: a row that is dated after the mesh time of a write hides no row of that write. The clocks may have been ahead,
+//! so the writer marks the latest report of each device and the latest path, and no reader takes the highest date.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,7 +30,42 @@ const HEALTH_SCHEMA: &str = "
         cycle INTEGER NOT NULL, position INTEGER NOT NULL, kind TEXT NOT NULL, path TEXT NOT NULL, sent_s REAL,
         arrived_s REAL, PRIMARY KEY (cycle, position)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS latest_reports (device TEXT PRIMARY KEY, unix_s REAL NOT NULL) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS latest_path (id INTEGER PRIMARY KEY CHECK (id = 0), cycle INTEGER NOT NULL);
 ";
+
+/// The mesh times of two devices, or two readings of one, may be out of order by this much.
+pub(super) const CLOCK_TOLERANCE_S: f64 = 5.0;
+
+/// Returns whether a row with the date `new` replaces the latest one, with the date `held`. No true date exceeds `limit`.
+pub(super) fn replaces_latest<T: PartialOrd>(new: T, held: Option<T>, limit: T) -> bool {
+    new <= limit && held.is_none_or(|held| held <= new || held > limit)
+}
+
+/// Returns the date of the latest report of `device`. Without a mark, as in the ledger of an earlier release, it is the highest.
+fn find_latest_report_time(
+    connection: &Connection,
+    device: &str,
+    has_marks: bool,
+) -> rusqlite::Result<Option<f64>> {
+    let mark = if has_marks { "(SELECT unix_s FROM latest_reports WHERE device = ?1)" } else { "NULL" };
+    let query =
+        format!("SELECT coalesce({mark}, (SELECT max(unix_s) FROM health_reports WHERE device = ?1))");
+    connection.prepare_cached(&query)?.query_row([device], |row| row.get(0))
+}
+
+fn find_latest_path(connection: &Connection) -> rusqlite::Result<Option<u64>> {
+    let mark = if has_marks(connection)? { "(SELECT cycle FROM latest_path)" } else { "NULL" };
+    connection.query_row(
+        &format!("SELECT coalesce({mark}, (SELECT max(cycle) FROM round_steps))"),
+        [],
+        |row| row.get(0),
+    )
+}
+
+fn has_marks(connection: &Connection) -> rusqlite::Result<bool> {
+    connection.table_exists(None, "latest_path")
+}
 
 fn has_health_tables(connection: &Connection) -> rusqlite::Result<bool> {
     connection.table_exists(None, "round_steps")
@@ -39,8 +77,17 @@ fn read_json<T: DeserializeOwned>(row: &Row<'_>, index: usize) -> rusqlite::Resu
     })
 }
 
-fn insert_report(connection: &Connection, report: &DeviceHealthReport) -> rusqlite::Result<()> {
+fn insert_report(connection: &Connection, report: &DeviceHealthReport, now_s: f64) -> rusqlite::Result<()> {
     let DeviceHealthReport { device, unix_s, release, staged_release, problems, links } = report;
+    if replaces_latest(
+        *unix_s,
+        find_latest_report_time(connection, &device.0, true)?,
+        now_s + CLOCK_TOLERANCE_S,
+    ) {
+        connection
+            .prepare_cached("INSERT OR REPLACE INTO latest_reports VALUES (?, ?)")?
+            .execute((&device.0, unix_s))?;
+    }
     let statement = "INSERT OR IGNORE INTO health_reports (device, unix_s, release, staged_release, problems)
         VALUES (?, ?, ?, ?, ?)";
     let values = (&device.0, unix_s, release, staged_release, serde_json::json!(problems).to_string());
@@ -70,7 +117,10 @@ fn read_report(
     connection: &Connection,
     device: &str,
     before_s: f64,
+    has_marks: bool,
 ) -> rusqlite::Result<Option<DeviceHealthReport>> {
+    let latest_s = find_latest_report_time(connection, device, has_marks)?;
+    let before_s = latest_s.map_or(before_s, |latest_s| before_s.min(latest_s.next_up()));
     let query = "SELECT number, unix_s, release, staged_release, problems FROM health_reports
         WHERE device = ? AND unix_s < ? ORDER BY unix_s DESC LIMIT 1";
     let link_query = "SELECT neighbor, condition, frame_count, loss, delay_ms, planned_loss, planned_delay_ms
@@ -101,11 +151,13 @@ fn read_report(
 /// Deletes the paths of the recorded cycles before `unix_s`, and the reports that a later one has replaced by then.
 pub(crate) fn delete_health(connection: &Connection, unix_s: f64) -> rusqlite::Result<()> {
     if has_health_tables(connection)? {
+        connection.execute_batch(HEALTH_SCHEMA)?;
         let statement =
             "DELETE FROM round_steps WHERE cycle <= (SELECT max(cycle) FROM cycles WHERE start_unix_s < ?)";
         connection.execute(statement, [unix_s])?;
         let statement = "DELETE FROM health_reports AS report WHERE EXISTS (SELECT * FROM health_reports
-            WHERE device = report.device AND unix_s > report.unix_s AND unix_s < ?)";
+            WHERE device = report.device AND unix_s > report.unix_s AND unix_s < ?)
+            AND (device, unix_s) NOT IN latest_reports";
         if connection.execute(statement, [unix_s])? > 0 {
             connection.execute(
                 "DELETE FROM link_reports WHERE report NOT IN (SELECT number FROM health_reports)",
@@ -117,16 +169,21 @@ pub(crate) fn delete_health(connection: &Connection, unix_s: f64) -> rusqlite::R
 }
 
 impl Ledger {
-    /// Stores `reports`, and the `paths` of the cycles for which no other recorder has stored one.
+    /// Stores `reports`, and the `paths` of the cycles for which no other recorder has stored one. The mesh time is `now_s`,
+    /// in `current_cycle`.
     pub(super) fn insert_health(
         &mut self,
         reports: &[DeviceHealthReport],
         paths: &[(u64, Vec<PathStep>)],
+        (current_cycle, now_s): (u64, f64),
     ) -> Result<(), LedgerError> {
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         transaction.execute_batch(HEALTH_SCHEMA)?;
-        reports.iter().try_for_each(|report| insert_report(&transaction, report))?;
+        reports.iter().try_for_each(|report| insert_report(&transaction, report, now_s))?;
         for (cycle, steps) in paths {
+            if replaces_latest(*cycle, find_latest_path(&transaction)?, current_cycle) {
+                transaction.execute("INSERT OR REPLACE INTO latest_path VALUES (0, ?)", [cycle])?;
+            }
             if transaction.prepare("SELECT * FROM round_steps WHERE cycle = ?")?.exists([cycle])? {
                 continue;
             }
@@ -150,7 +207,10 @@ impl Ledger {
         if !has_health_tables(&transaction)? {
             return Ok(devices.map(|_| None).collect());
         }
-        Ok(devices.map(|device| read_report(&transaction, device, before_s)).collect::<Result<_, _>>()?)
+        let has_marks = has_marks(&transaction)?;
+        Ok(devices
+            .map(|device| read_report(&transaction, device, before_s, has_marks))
+            .collect::<Result<_, _>>()?)
     }
 
     /// Returns the critical path of `cycle`, which is empty if it was not recorded.
@@ -188,12 +248,23 @@ impl Ledger {
         Ok(self.query_rows(query, bounds, read_row)?.into_iter().collect())
     }
 
-    /// Returns the number of the latest health report and the latest cycle with a critical path, which change with them.
+    /// Returns the entry of `cycle` in [`Self::list_settling_times`].
+    pub fn find_settling_time(&self, cycle: u64) -> Result<Option<f64>, LedgerError> {
+        Ok(self.list_settling_times(cycle..cycle.saturating_add(1))?.remove(&cycle))
+    }
+
+    /// Returns the latest cycle with a critical path.
+    pub fn find_latest_traced_cycle(&self) -> Result<Option<u64>, LedgerError> {
+        Ok(if has_health_tables(&self.connection)? { find_latest_path(&self.connection)? } else { None })
+    }
+
+    /// Returns the number of the last stored health report and [`Self::find_latest_traced_cycle`], which change with them.
     pub fn read_health_revision(&self) -> Result<(Option<i64>, Option<u64>), LedgerError> {
         if !has_health_tables(&self.connection)? {
             return Ok((None, None));
         }
-        let query = "SELECT (SELECT max(number) FROM health_reports), (SELECT max(cycle) FROM round_steps)";
-        Ok(self.connection.query_row(query, [], |row| Ok((row.get(0)?, row.get(1)?)))?)
+        let number =
+            self.connection.query_row("SELECT max(number) FROM health_reports", [], |row| row.get(0))?;
+        Ok((number, find_latest_path(&self.connection)?))
     }
 }

@@ -1,14 +1,17 @@
 //! The devices' health reports and the critical paths, from a fault in the simulator to the ledger's views.
 
+use std::time::Duration;
+
 use nexmoor_core::NodeId;
 use nexmoor_core::health::{DeviceHealth, LinkCondition, StepKind};
 use nexmoor_core::wire::PartKey;
-use nexmoor_ledger::{CycleExplanation, ExportOptions, Grouping, export_links, format_metrics};
+use nexmoor_ledger::{CycleExplanation, CycleOutcome, ExportOptions, Grouping, export_links, format_metrics};
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::simulator::Simulation;
 
 use crate::simulated_agent::{SimulatedAgent, invert_bit};
-use crate::{TemporaryLedger, build_options};
+use crate::{TemporaryLedger, build_options, build_short_scenario};
 
 const PERIOD_S: f64 = 60.0;
 /// The links of the far corner of a grid of 5 by 5 devices. The second is removed, so the first has no detour.
@@ -113,4 +116,107 @@ fn a_change_arrives_within_its_cycle_and_an_altered_report_is_not_stored() {
         assert!(metrics.contains(expected), "{expected} is not in {metrics}");
     }
     assert!(!set_health(DeviceHealth::default(), 4.0 * PERIOD_S).contains("nexmoor_fleet_device_problem{"));
+}
+
+fn read_metric(ledger: &TemporaryLedger, name: &str) -> f64 {
+    let metrics = format_metrics(&mut ledger.open_ledger()).unwrap();
+    let prefix = format!("nexmoor_fleet_{name} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+}
+
+/// The clocks are 8 cycles ahead in the run's cycles 2 and 3. The reports with those dates must stay outdated when the time
+/// reaches them, and when a new recorder fetches them again.
+#[test]
+fn a_dead_device_shows_after_clocks_that_were_ahead() {
+    let scenario = build_short_scenario(9, 16, PERIOD_S)
+        .add_fault(FaultKind::ClockJump { offset_s: 8.0 * PERIOD_S }, 0..9, 120.5, 240.5)
+        .add_fault(FaultKind::Crash, [8], 290.0, Fault::NEVER_S);
+    let (mut simulation, ledger) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let (first_cycle, mut agent) =
+        (simulation.get_first_cycle(), SimulatedAgent::new(&mut simulation, NodeId(0)));
+    agent.record_until(&mut ledger.create_recorder(), 7.0 * PERIOD_S);
+    let mut recorder = ledger.create_recorder();
+    for index in 7..15 {
+        agent.record_until(&mut recorder, (index + 1) as f64 * PERIOD_S - 1.0);
+        assert_eq!(read_metric(&ledger, r#"links{condition="failed"}"#), 2.0, "cycle {index}");
+        if index < 10 {
+            let (cycle, start_s) =
+                (first_cycle + index, read_metric(&ledger, "cycle_start_timestamp_seconds"));
+            assert_eq!(start_s, cycle as f64 * PERIOD_S);
+            assert_eq!(ledger.open_ledger().find_latest_traced_cycle().unwrap(), Some(cycle));
+            assert_eq!(explain_latest_cycle(&ledger).absent_devices, ["8"]);
+        }
+    }
+}
+
+#[test]
+fn a_link_between_absent_devices_is_unknown() {
+    let scenario =
+        build_short_scenario(9, 4, PERIOD_S).add_fault(FaultKind::Crash, [7, 8], 119.0, Fault::NEVER_S);
+    let (mut simulation, ledger) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut ledger.create_recorder(), 239.0);
+    let counts = ["good", "failed", "unknown"]
+        .map(|name| read_metric(&ledger, &format!("links{{condition=\"{name}\"}}")));
+    assert_eq!(counts, [8.0, 3.0, 1.0]);
+}
+
+#[test]
+fn a_shorter_period_counts_only_once_it_has_begun() {
+    let mut scenario = build_short_scenario(4, 4, 300.0);
+    let (mut simulation, ledger) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let (mut agent, mut recorder) =
+        (SimulatedAgent::new(&mut simulation, NodeId(0)), ledger.create_recorder());
+    agent.record_until(&mut recorder, 20.0);
+    scenario.deployment.workflow.policy.period = Duration::from_secs(30);
+    agent.simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    agent.simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    agent.record_until(&mut recorder, 290.0);
+    assert_eq!(agent.simulation.get_manifest_version(NodeId(0)), 2);
+    let policy = ledger.open_ledger().read_manifest(2).unwrap().mesh.get_policy().clone();
+    let is_stale = |offset| {
+        nexmoor_ledger::is_input_stale(&policy, policy.get_segment(u64::MAX).first_cycle + offset, 200.0)
+    };
+    assert_eq!((is_stale(0), is_stale(3)), (false, true));
+    assert_eq!(read_metric(&ledger, "period_seconds"), 300.0);
+    agent.record_until(&mut recorder, 700.0);
+    assert_eq!(read_metric(&ledger, "period_seconds"), 30.0);
+}
+
+/// The first switch follows the binding round of the run's cycle 1 by more than the deadline.
+#[test]
+fn a_switch_makes_no_finished_cycle_late_and_is_the_cause_of_a_late_one() {
+    let overrides = [("deadline".into(), "3s".into())].into();
+    let options =
+        GenerateOptions { cycle_duration_s: PERIOD_S, input_window_s: 2.0, overrides, ..build_options(9, 4) };
+    let scenario = generate_scenario(&options).unwrap();
+    let (mut simulation, ledger) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let (first_cycle, mut recorder) = (simulation.get_first_cycle(), ledger.create_recorder());
+    let mut agent = SimulatedAgent::new(&mut simulation, NodeId(0));
+    agent.record_until(&mut recorder, 70.0);
+    agent.simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    agent.simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    agent.record_until(&mut recorder, 100.0);
+    assert_eq!(agent.simulation.get_manifest_version(NodeId(0)), 2);
+    agent.simulation.set_link_quality([NodeId(7), NodeId(8)], 1.0, 0.01);
+    agent.record_until(&mut recorder, 179.0);
+    let finished = ledger.open_ledger().explain_cycle(first_cycle + 1).unwrap().unwrap();
+    assert_eq!(finished.outcome, CycleOutcome::OnTime, "{finished:#?}");
+    let delayed = explain_latest_cycle(&ledger.copy_and_alter("UPDATE cycles SET duration_s = 9"));
+    assert!(delayed.cause.contains("under manifest 2") && !delayed.cause.contains("link 7"), "{delayed:#?}");
+}
+
+/// Device 5 restarts while its last neighbor is off.
+#[test]
+fn a_link_that_has_not_connected_is_failed_only_after_a_period() {
+    let scenario = build_short_scenario(9, 3, PERIOD_S)
+        .add_fault(FaultKind::Crash, [8], 50.0, Fault::NEVER_S)
+        .add_fault(FaultKind::Crash, [5], 55.0, 59.0);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let conditions = [115.0, 175.0].map(|time_s| {
+        simulation.run_until(time_s);
+        let links = simulation.get_agent(NodeId(5)).unwrap().build_health_report().links;
+        assert!(links[0].frame_count > 0 && links[2].frame_count == 0, "{links:?}");
+        links[2].condition
+    });
+    assert_eq!(conditions, [LinkCondition::Good, LinkCondition::Failed]);
 }

@@ -1,4 +1,6 @@
-//! `nexmoor status --device`: asks any device of the mesh for its condition, or else its neighbors for their links to it.
+//! `nexmoor status --device`: asks any device of the mesh for its condition, and its neighbors for their links to it.
+//!
+//! Each end measures only the frames that it sends, so a link has the worse condition of its two ends.
 
 use std::time::Duration;
 
@@ -18,15 +20,23 @@ struct DeviceStatus {
     device: DeviceName,
     /// `None` if the device does not answer.
     health: Option<DeviceHealthReport>,
-    /// Empty if it answers.
+    /// Without the neighbors that the device has reported as failed.
     neighbors: Vec<NeighborView>,
 }
 
 #[derive(Serialize)]
 struct NeighborView {
     device: DeviceName,
-    /// Its link to the device, or `None` if it does not answer either.
+    /// Its link to the device, or `None` if it does not answer.
     link: Option<MeasuredLinkReport>,
+}
+
+impl DeviceStatus {
+    fn is_healthy(&self) -> bool {
+        let mut inbound_links = self.neighbors.iter().filter_map(|view| view.link.as_ref());
+        self.health.as_ref().is_some_and(|health| !health.has_fault())
+            && inbound_links.all(|link| link.condition == LinkCondition::Good)
+    }
 }
 
 async fn fetch_health(
@@ -53,19 +63,31 @@ async fn fetch_status(client: Client, device: DeviceName) -> anyhow::Result<Devi
         device,
         neighbors: Vec::new(),
     };
-    if status.health.is_none() {
-        let links =
-            client.get_mesh().await?.links.into_iter().filter(|link| link.devices.contains(&status.device));
-        let neighbors = links.flat_map(|link| link.devices).filter(|name| *name != status.device);
-        let fetches = Vec::from_iter(
-            neighbors.map(|name| (name.clone(), tokio::spawn(fetch_health(client.clone(), name, timeout)))),
-        );
-        for (device, fetch) in fetches {
-            let mut links = fetch.await??.into_iter().flat_map(|health| health.links);
-            status
-                .neighbors
-                .push(NeighborView { device, link: links.find(|link| link.neighbor == status.device) });
+    let neighbors = match &status.health {
+        Some(health) => {
+            let links = health.links.iter().filter(|link| link.condition != LinkCondition::Failed);
+            Vec::from_iter(links.map(|link| link.neighbor.clone()))
         }
+        None => {
+            let links = client
+                .get_mesh()
+                .await?
+                .links
+                .into_iter()
+                .filter(|link| link.devices.contains(&status.device));
+            links.flat_map(|link| link.devices).filter(|name| *name != status.device).collect()
+        }
+    };
+    let fetches = Vec::from_iter(
+        neighbors
+            .into_iter()
+            .map(|name| (name.clone(), tokio::spawn(fetch_health(client.clone(), name, timeout)))),
+    );
+    for (device, fetch) in fetches {
+        let mut links = fetch.await??.into_iter().flat_map(|health| health.links);
+        status
+            .neighbors
+            .push(NeighborView { device, link: links.find(|link| link.neighbor == status.device) });
     }
     notice.abort();
     Ok(status)
@@ -92,7 +114,16 @@ fn format_status(DeviceStatus { device, health, neighbors }: &DeviceStatus) -> S
     };
     let staged = staged_release.as_ref().map(|release| format!(", staged {release}")).unwrap_or_default();
     let mut lines = vec![format!("device {device}: release {release}{staged}")];
-    lines.extend(links.iter().map(|link| format!("link to {}: {}", link.neighbor, format_link(link))));
+    lines.extend(links.iter().map(|own| {
+        let name = &own.neighbor;
+        match neighbors.iter().find(|view| view.device == *name).map(|view| &view.link) {
+            Some(Some(other)) if other.condition > own.condition => {
+                format!("link to {name}: {}, as {name} measures it", format_link(other))
+            }
+            Some(None) => format!("link to {name}: {}, but {name} does not answer", format_link(own)),
+            _ => format!("link to {name}: {}", format_link(own)),
+        }
+    }));
     lines.extend(problems.iter().map(|code| match describe_problem(code) {
         Some(description) => format!("problem: {code}: {description}"),
         None => format!("problem: {code}"),
@@ -108,9 +139,36 @@ pub(super) fn print_device_status(
     let status =
         connection.call_agent(async |client| fetch_status(client, DeviceName(device.into())).await)?;
     context.print_result(&status, || format_status(&status))?;
-    Ok(if status.health.is_some_and(|health| !health.has_fault()) {
-        Outcome::Success
-    } else {
-        Outcome::Unmet
-    })
+    Ok(if status.is_healthy() { Outcome::Success } else { Outcome::Unmet })
+}
+
+#[cfg(test)]
+mod tests {
+    use nexmoor_agent::types::LinkQuality;
+
+    use super::*;
+
+    #[test]
+    fn a_link_that_loses_only_inbound_frames_is_degraded() {
+        let (device, neighbor) = (DeviceName("5".into()), DeviceName("0".into()));
+        let build_link = |neighbor: &DeviceName, condition, loss| MeasuredLinkReport {
+            neighbor: neighbor.clone(),
+            condition,
+            frame_count: 50,
+            measured: LinkQuality::new(loss, 30.0),
+            planned: LinkQuality::new(0.0, 30.0),
+        };
+        let health = DeviceHealthReport {
+            device: device.clone(),
+            unix_s: 0.0,
+            release: "1".into(),
+            staged_release: None,
+            problems: Vec::new(),
+            links: vec![build_link(&neighbor, LinkCondition::Good, 0.0)],
+        };
+        let view =
+            NeighborView { device: neighbor, link: Some(build_link(&device, LinkCondition::Degraded, 0.65)) };
+        let status = DeviceStatus { device, health: Some(health), neighbors: vec![view] };
+        assert!(!status.is_healthy() && format_status(&status).contains("link to 0: degraded (65% loss"));
+    }
 }

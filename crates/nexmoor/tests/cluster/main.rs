@@ -9,6 +9,7 @@ mod ledger;
 mod ledger_output;
 mod monitoring;
 mod mqtt;
+mod outcomes;
 mod repeaters;
 mod run;
 mod up;

@@ -74,7 +74,9 @@ fn the_office_sees_a_device_that_is_cut_off_and_its_return() {
     wait_until("the latest cycle's explanation lists the absent device", || {
         let explanation: Value =
             serde_json::from_slice(&run_command(&["--json", "explain", ledger]).stdout).unwrap();
-        explanation["absent_devices"] == json!(["8"]) && explanation["steps"][0]["kind"].is_string()
+        [&explanation, &explanation["latest_traced"]].iter().any(|explanation| {
+            explanation["absent_devices"] == json!(["8"]) && explanation["steps"][0]["kind"].is_string()
+        })
     });
     assert_error(
         run_command(&["explain", ledger, "--cycle=1"]),
@@ -92,6 +94,37 @@ fn the_office_sees_a_device_that_is_cut_off_and_its_return() {
     let report: Value =
         serde_json::from_slice(&run_command(&["--json", "plan", scenario, "--dry-run"]).stdout).unwrap();
     assert_eq!(report["link_count"], 12, "{report}");
+}
+
+/// Opens more idle connections to `address` than a server keeps, and expects it to close the first.
+fn check_connection_limit(address: &str) {
+    let mut streams = Vec::from_iter((0..200).map(|_| TcpStream::connect(address).unwrap()));
+    streams[0].set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    streams[0].read_to_end(&mut Vec::new()).unwrap();
+}
+
+#[test]
+fn the_metrics_start_on_a_locked_ledger_and_both_servers_close_idle_connections() {
+    let directory = tempfile::tempdir().unwrap();
+    let ledger = &format!("{}/ledger.sqlite", directory.path().display());
+    fs::copy(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/4e73ac9/ledger.sqlite"), ledger).unwrap();
+    let other_program = rusqlite::Connection::open(ledger).unwrap();
+    other_program.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = &listener.local_addr().unwrap().to_string();
+    nexmoor_ledger::serve_metrics(ledger.into(), listener).unwrap();
+    drop(other_program);
+    check_connection_limit(address);
+    // This ledger has no health reports.
+    let metrics = fetch_metrics(address);
+    assert!(
+        metrics.contains("links{condition=\"good\"} 0\n") && !metrics.contains("\"unknown\"} 0\n"),
+        "{metrics}"
+    );
+
+    let source = nexmoor_dashboard::Source::from_ledger(ledger.as_ref(), nexmoor::build_registry()).unwrap();
+    let dashboard = nexmoor_dashboard::Dashboard::start(source, "127.0.0.1:0".parse().unwrap()).unwrap();
+    check_connection_limit(dashboard.get_url().trim_start_matches("http://"));
 }
 
 /// Without promtool the test is skipped, unless the variable `CI` is set.

@@ -16,7 +16,7 @@ use crate::harness::{Background, assert_error, build_scenario, run_command, send
 const LOGIN: [&str; 2] = ["office", "test password"];
 
 /// A broker with a listener without TLS at `port`, and one with TLS at `port + 1`.
-struct Broker {
+pub struct Broker {
     process: Option<Background>,
     program: PathBuf,
     host: String,
@@ -45,7 +45,7 @@ fn create_certificate(directory: &Path, name: &str, host: &str) {
 impl Broker {
     /// The address is specific to the process, and `first_port` to the test and below the ephemeral range. So no other
     /// socket takes a port while the broker is stopped.
-    fn start(first_port: u16) -> Option<Self> {
+    pub fn start(first_port: u16) -> Option<Self> {
         let search_path = format!("{}:/usr/sbin", std::env::var("PATH").unwrap_or_default());
         let mut candidates = std::env::split_paths(&search_path).map(|directory| directory.join("mosquitto"));
         let Some(program) = candidates.find(|path| path.is_file()) else {
@@ -87,13 +87,13 @@ impl Broker {
         terminate_process(self.process.take().unwrap());
     }
 
-    fn get_path(&self, name: &str) -> String {
+    pub fn get_path(&self, name: &str) -> String {
         self.directory.path().join(name).to_str().unwrap().into()
     }
 
     /// Returns a subscriber whose persistent session exists on return, so that it misses no later message. Unless
     /// `includes_retained`, it never repeats that subscription, which would duplicate the retained messages.
-    fn subscribe(&self, client_id: &str, includes_retained: bool) -> Subscriber {
+    pub fn subscribe(&self, client_id: &str, includes_retained: bool) -> Subscriber {
         let build_command = |topic| {
             let mut command = Command::new("mosquitto_sub");
             command.args(["-h", &self.host, "-p", &self.port.to_string(), "-u", LOGIN[0], "-P", LOGIN[1]]);
@@ -109,7 +109,7 @@ impl Broker {
         }
     }
 
-    fn spawn_publisher(&self, ledger: &str, options: &[&str]) -> Background {
+    pub fn spawn_publisher(&self, ledger: &str, options: &[&str]) -> Background {
         let url = format!("mqtts://{}:{}", self.host, self.port + 1);
         let [ca_path, password_path] = ["broker.pem", "password"].map(|name| self.get_path(name));
         let login = ["--ca-file", &ca_path, "--username", LOGIN[0], "--password-file", &password_path];
@@ -125,25 +125,25 @@ impl Broker {
     }
 }
 
-struct Subscriber {
+pub struct Subscriber {
     _process: Background,
     path: String,
 }
 
 impl Subscriber {
     /// Returns the payloads of the topics that end with `suffix`, in the order of arrival.
-    fn list_payloads(&self, suffix: &str) -> Vec<Value> {
+    pub fn list_payloads(&self, suffix: &str) -> Vec<Value> {
         let text = fs::read_to_string(&self.path).unwrap();
         let messages = text.lines().filter_map(|line| line.split_once(' '));
         let messages = messages.filter(|(topic, _)| topic.ends_with(suffix));
         messages.filter_map(|(_, payload)| serde_json::from_str(payload).ok()).collect()
     }
 
-    fn list_cycles(&self, suffix: &str) -> BTreeSet<u64> {
+    pub fn list_cycles(&self, suffix: &str) -> BTreeSet<u64> {
         self.list_payloads(suffix).iter().map(|payload| payload["cycle"].as_u64().unwrap()).collect()
     }
 
-    fn has_status(&self, state: &str) -> bool {
+    pub fn has_status(&self, state: &str) -> bool {
         self.list_payloads("nexmoor/status").contains(&json!({"state": state}))
     }
 }
@@ -312,4 +312,56 @@ fn an_invalid_url_a_refused_login_and_an_untrusted_certificate_are_errors() {
         run_publisher(&url, &["--ca-file", &broker.get_path("other.pem")]),
         "invalid peer certificate",
     );
+}
+
+#[test]
+fn a_message_above_the_size_limit_of_the_broker_is_truncated_and_blocks_no_other() {
+    let Some(mut broker) = Broker::start(18_400) else { return };
+    broker.stop_process();
+    let path = broker.get_path("mosquitto.conf");
+    fs::write(&path, format!("max_packet_size 1000\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    broker.start_process();
+    let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.copy_fixture());
+    let statement = "UPDATE devices SET state = 'absent', farm = printf('%.100c', 'f')";
+    rusqlite::Connection::open(ledger).unwrap().execute(statement, []).unwrap();
+    let _publisher = broker.spawn_publisher(ledger, &["--from-start"]);
+    let cycles = list_recorded_cycles(ledger);
+    wait_until("all cycles arrive", || subscriber.list_cycles("nexmoor/cycle") == cycles);
+    let problems = subscriber.list_payloads("nexmoor/problems").pop().unwrap();
+    let listed_count = problems["devices"].as_array().unwrap().len() as u64;
+    assert!(
+        problems["is_truncated"] == true && problems["device_count"].as_u64() > Some(listed_count),
+        "{problems}"
+    );
+}
+
+#[test]
+fn the_publisher_waits_for_its_ledger_and_reports_an_error_until_its_cursor_is_written() {
+    let Some(broker) = Broker::start(18_500) else { return };
+    let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.get_path("later.sqlite"));
+    let [directory, moved_directory, cursor] =
+        ["cursors", "moved", "cursors/cursor.json"].map(|name| broker.get_path(name));
+    fs::create_dir(&directory).unwrap();
+    let _publisher = broker.spawn_publisher(ledger, &["--cursor-file", &cursor]);
+    // The publisher sends nothing to wait for.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    fs::rename(broker.copy_fixture(), ledger).unwrap();
+    let list_states = || {
+        Vec::from_iter(
+            subscriber.list_payloads("nexmoor/status").iter().map(|status| status["state"].clone()),
+        )
+    };
+    wait_until("the latest cycle has been published", || list_states() == ["overdue"]);
+
+    fs::rename(&directory, &moved_directory).unwrap();
+    let connection = rusqlite::Connection::open(ledger).unwrap();
+    connection.busy_timeout(std::time::Duration::from_secs(60)).unwrap();
+    let statement = "UPDATE certificates SET content = CAST(content || 'x' AS BLOB) WHERE cycle = (SELECT max(cycle) FROM cycles)";
+    connection.execute(statement, []).unwrap();
+    wait_until("the status is an error", || subscriber.has_status("error"));
+    // The next attempt follows within 2.5 s.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(list_states(), ["overdue", "error"]);
+    fs::rename(&moved_directory, &directory).unwrap();
+    wait_until("the error has ended", || list_states() == ["overdue", "error", "overdue"]);
 }

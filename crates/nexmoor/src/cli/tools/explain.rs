@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Context as _;
-use nexmoor_ledger::{CycleExplanation, Ledger, PathStep, format_time, parse_time};
+use nexmoor_ledger::{CycleExplanation, CycleOutcome, Ledger, PathStep, format_time, parse_time};
+use serde::Serialize;
 
 use super::{Context, Outcome};
 
@@ -13,7 +14,7 @@ const MAX_LISTED_COUNT: usize = 10;
 pub(super) struct Arguments {
     /// The file that `nexmoor record` wrote
     ledger: PathBuf,
-    /// The cycle's number, as in `export --by cycle` [default: the latest cycle whose steps are recorded]
+    /// The cycle's number, as in `export --by cycle` [default: the latest cycle]
     #[arg(long, value_name = "N")]
     cycle: Option<u64>,
     /// The cycle that ran at this UTC time, such as 2027-06-01T14:30
@@ -21,18 +22,36 @@ pub(super) struct Arguments {
     at: Option<f64>,
 }
 
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    explanation: CycleExplanation,
+    /// The latest cycle with steps, if no cycle was selected and the latest one has none yet.
+    latest_traced: Option<CycleExplanation>,
+}
+
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let mut ledger = Ledger::open_for_reading(&arguments.ledger)?;
-    let latest_cycle = ledger.find_latest_explained_cycle()?.context("the ledger holds no cycle")?;
+    let latest_cycle = ledger.find_latest_explained_cycle()?;
     let cycle = match arguments.at {
         Some(unix_s) => ledger.locate_cycle(unix_s)?,
-        None => arguments.cycle.unwrap_or(latest_cycle),
+        None => arguments.cycle.or(latest_cycle).context("the ledger holds no cycle")?,
     };
     let explanation = ledger.explain_cycle(cycle)?.with_context(|| {
-        format!("the ledger has neither the round nor the steps of cycle {cycle}; the latest with steps is {latest_cycle}")
+        let latest = latest_cycle.map(|latest| format!("; the latest cycle is {latest}")).unwrap_or_default();
+        format!("the ledger has neither the round nor the steps of cycle {cycle}{latest}")
     })?;
-    context.print_result(&explanation, || format_explanation(&explanation))?;
-    Ok(if explanation.is_late { Outcome::Unmet } else { Outcome::Success })
+    // A cycle's steps arrive up to a cycle after its round.
+    let needs_steps = arguments.cycle.is_none() && arguments.at.is_none() && explanation.steps.is_empty();
+    let latest_traced =
+        match ledger.find_latest_traced_cycle()?.filter(|traced| needs_steps && *traced < cycle) {
+            Some(traced) => ledger.explain_cycle(traced)?,
+            None => None,
+        };
+    let report = Report { explanation, latest_traced };
+    let explanations = || [&report.explanation].into_iter().chain(&report.latest_traced);
+    context.print_result(&report, || Vec::from_iter(explanations().map(format_explanation)).join("\n\n"))?;
+    Ok(if explanations().any(|explanation| explanation.is_late) { Outcome::Unmet } else { Outcome::Success })
 }
 
 fn format_step(PathStep { kind, path, sent_s, arrived_s }: &PathStep) -> String {
@@ -58,6 +77,8 @@ fn format_explanation(explanation: &CycleExplanation) -> String {
     let CycleExplanation { cycle, deadline_s, is_late, cause, steps, links, absent_devices, devices, .. } =
         explanation;
     let verdict = match explanation.duration_s {
+        _ if explanation.outcome == CycleOutcome::Failed => "ended without a full result".into(),
+        _ if explanation.overdue_count > 0 => "was late: its result missed the cycle at some devices".into(),
         Some(duration_s) if *is_late => {
             format!("was late: it took {duration_s:.1} s, and the deadline is {deadline_s} s")
         }

@@ -57,7 +57,7 @@ fn read_password(arguments: &Arguments) -> anyhow::Result<Option<String>> {
 
 pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<Outcome> {
     let password = read_password(&arguments)?.unwrap_or_default();
-    let mut publisher = Publisher::open(PublisherOptions {
+    let options = PublisherOptions {
         ledger_path: arguments.ledger,
         broker: BrokerOptions {
             url: arguments.broker,
@@ -68,8 +68,11 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<Outcome> {
         prefix: arguments.prefix,
         cursor_path: arguments.cursor_file,
         is_from_start: arguments.from_start,
-    })?;
+    };
     let interruption = Interruption::register_handlers()?;
-    publisher.publish_until(&|| interruption.is_requested(), &print_notice)?;
+    let is_stopped = || interruption.is_requested();
+    if let Some(mut publisher) = Publisher::open(options, &is_stopped, &print_notice)? {
+        publisher.publish_until(&is_stopped, &print_notice)?;
+    }
     Ok(Outcome::Success)
 }
