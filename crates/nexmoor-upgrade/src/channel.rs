@@ -24,6 +24,9 @@ const URGENT_AIRTIME_SHARE: f64 = 0.25;
 const DUTY_CYCLE_SHARE: f64 = 0.25;
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_ATTEMPT_COUNT: u32 = 8;
+/// After this many unanswered attempts, each further one asks for half as much, since the link may lose long frames.
+const FULL_ATTEMPT_COUNT: u32 = 4;
+const MAX_HALVING_COUNT: u32 = 3;
 /// The least content of a frame that does not end its object, whatever the source's manifest.
 const MIN_CONTENT_BYTES: u16 = 32;
 
@@ -50,6 +53,12 @@ impl Radio {
     /// Returns the first wait for a reply, in which the neighbor can serve three others.
     fn compute_timeout(&self) -> Duration {
         (4 * self.compute_frame_interval(self.max_frame_bytes.into(), STAGING_AIRTIME_SHARE)).max(MIN_TIMEOUT)
+    }
+
+    /// Returns the timeouts of all attempts at each frame of a block. Shorter frames do not give a source more time.
+    fn compute_max_cost(&self) -> Duration {
+        let frame_count = BLOCK_BYTES.div_ceil(self.get_max_content_bytes(true).into()) as u32;
+        self.compute_timeout() * frame_count * (1..=MAX_ATTEMPT_COUNT).sum::<u32>()
     }
 
     fn get_max_content_bytes(&self, has_trailer: bool) -> u16 {
@@ -97,6 +106,8 @@ struct Peer {
     failure_time: Option<Instant>,
     /// The sum of the timeouts of all requests that it has been sent. The source with the lowest is asked next.
     request_cost: Duration,
+    /// How often the length of its replies is halved. Each complete object undoes one halving.
+    halving_count: u32,
 }
 
 struct Transfer {
@@ -105,12 +116,20 @@ struct Transfer {
     content: Vec<u8>,
     attempt_count: u32,
     request_time: Instant,
+    /// The most content that the latest request has asked for.
+    max_length: u16,
+    /// The sum of the timeouts of its requests.
+    cost: Duration,
 }
 
 impl Transfer {
-    fn build_request(&self, sequence: u8, radio: &Radio) -> Request {
-        let (offset, max_length) = (self.content.len() as u16, radio.get_max_content_bytes(true));
-        Request { sequence, object: self.object, offset, max_length }
+    fn build_request(&self, sequence: u8) -> Request {
+        Request {
+            sequence,
+            object: self.object,
+            offset: self.content.len() as u16,
+            max_length: self.max_length,
+        }
     }
 }
 
@@ -250,7 +269,7 @@ impl Channel {
         let Some(transfer) = self.transfer.as_ref().filter(|transfer| transfer.source == neighbor) else {
             return false;
         };
-        let request = transfer.build_request(self.sequence, &self.environment.radio);
+        let request = transfer.build_request(self.sequence);
         let is_valid = trailer
             == compute_trailer(self.derive_trailer_key(neighbor, request.object, false), &request, message);
         let is_survey = matches!(request.object, Object::Survey { .. });
@@ -266,8 +285,11 @@ impl Channel {
             return;
         };
         // Only a device that is out of service can have another manifest than its source for long.
-        let Environment { radio, is_in_service, .. } = &self.environment;
-        let min_length = if *is_in_service { radio.get_max_content_bytes(true) } else { MIN_CONTENT_BYTES };
+        let min_length = if self.environment.is_in_service {
+            transfer.max_length
+        } else {
+            MIN_CONTENT_BYTES.min(transfer.max_length)
+        };
         if !is_last && content.len() < min_length.into() {
             return self.end_transfer(now, false);
         }
@@ -277,6 +299,7 @@ impl Channel {
         if !is_last && transfer.content.len() < BLOCK_BYTES {
             return;
         }
+        peer.halving_count = peer.halving_count.saturating_sub(1);
         let content = &transfer.content;
         let result = match transfer.object {
             Object::Block(id, _) => self.store.append_block(id, content),
@@ -401,8 +424,15 @@ impl Channel {
         if self.transfer.is_none() {
             let sources = self.list_sources(now).filter(|(time, ..)| *time <= now);
             let (_, source, object) = sources.min_by_key(|(_, source, _)| self.peers[source].request_cost)?;
-            self.transfer =
-                Some(Transfer { source, object, content: Vec::new(), attempt_count: 0, request_time: now });
+            self.transfer = Some(Transfer {
+                source,
+                object,
+                content: Vec::new(),
+                attempt_count: 0,
+                request_time: now,
+                max_length: 0,
+                cost: Duration::ZERO,
+            });
         }
         let transfer = self.transfer.as_mut().filter(|transfer| transfer.request_time <= now)?;
         transfer.attempt_count += 1;
@@ -410,10 +440,16 @@ impl Channel {
         transfer.request_time = now + timeout;
         let peer = self.peers.get_mut(&transfer.source)?;
         peer.request_cost += timeout;
+        transfer.cost += timeout;
+        if transfer.attempt_count > FULL_ATTEMPT_COUNT {
+            peer.halving_count = MAX_HALVING_COUNT.min(peer.halving_count + 1);
+        }
+        let full_length = self.environment.radio.get_max_content_bytes(true);
+        transfer.max_length = (full_length >> peer.halving_count).max(MIN_CONTENT_BYTES.min(full_length));
         if let Object::Survey { .. } = transfer.object {
             peer.survey.record_request(now);
         }
-        let request = transfer.build_request(self.sequence, &self.environment.radio);
+        let request = transfer.build_request(self.sequence);
         let message = Message::Request(request);
         Some((
             transfer.source,
@@ -471,8 +507,11 @@ impl Channel {
         if now < self.next_send_time || self.environment.schedule.locate_phase(now).0 == Phase::Round {
             return None;
         }
-        let is_exhausted =
-            |transfer: &Transfer| transfer.attempt_count == MAX_ATTEMPT_COUNT && transfer.request_time <= now;
+        let is_exhausted = |transfer: &Transfer| {
+            (transfer.attempt_count == MAX_ATTEMPT_COUNT
+                || transfer.cost >= self.environment.radio.compute_max_cost())
+                && transfer.request_time <= now
+        };
         if self.transfer.as_ref().is_some_and(is_exhausted) {
             self.end_transfer(now, false);
         }

@@ -56,6 +56,14 @@ pub(crate) fn write_current_link(directory: &Path, id: ReleaseId) -> io::Result<
     sync_directories(directory)
 }
 
+/// Durably makes every later start run release `id`, or the installed executable without one.
+pub(crate) fn select_release(directory: &Path, id: Option<ReleaseId>) -> io::Result<()> {
+    match id {
+        Some(id) => write_current_link(directory, id),
+        None => fs::remove_file(directory.join(CURRENT_NAME)).and_then(|()| sync_directories(directory)),
+    }
+}
+
 /// Turns `release`, which a copy that follows links has left in place of the link, into a directory of its own name.
 pub(crate) fn restore_current_link(directory: &Path, release: &mut StoredRelease) -> io::Result<()> {
     let path = directory.join(release.id.to_string());

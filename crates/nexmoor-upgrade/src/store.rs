@@ -391,20 +391,53 @@ impl Store {
         result
     }
 
+    /// Runs `write_release`. If the disk is full, the decided release gives up its space if it has exited at its starts, since
+    /// the device needs a correction then.
+    fn retry_with_space<T>(
+        &mut self,
+        mut write_release: impl FnMut(&mut Self) -> Result<T, ReleaseError>,
+    ) -> Result<T, ReleaseError> {
+        let result = write_release(self);
+        let is_full =
+            matches!(&result, Err(ReleaseError::Io(error)) if error.kind() == io::ErrorKind::StorageFull);
+        let has_exited = |release: &StoredRelease| {
+            Some(release.id) != self.running
+                && release.is_complete()
+                && launch::is_passed_over(&release.directory)
+        };
+        let Some(index) = is_full.then(|| self.releases.iter().position(has_exited)).flatten() else {
+            return result;
+        };
+        if launch::is_current(&self.directory, self.releases[index].id) {
+            launch::select_release(&self.directory, self.running)?;
+        }
+        refuse_release(&mut self.releases[index], &ReleaseError::FailedStarts);
+        self.releases[index].discard_content()?;
+        write_release(self)
+    }
+
     /// Checks each complete release that has no result yet, and votes for it. A check can take seconds.
-    /// An incomplete release is refused if its missing blocks do not fit.
+    /// An incomplete release is refused if its missing blocks do not fit, or if it has exited and a correction is staged.
     pub fn check_releases(&mut self) {
-        for release in
-            self.releases.iter_mut().filter(|release| !release.is_complete() && !release.is_refused())
-        {
-            if let Err(error) = (self.device.check_space)(release.count_missing_bytes()) {
-                refuse_release(release, &error.into());
+        let has_staged_release = self.find_staged_release().is_some();
+        for index in 0..self.releases.len() {
+            let release = &mut self.releases[index];
+            if release.is_complete() || release.is_refused() {
+                continue;
             }
+            let result = match has_staged_release && launch::is_passed_over(&release.directory) {
+                true => Err(ReleaseError::FailedStarts),
+                false => self.retry_with_space(|store| {
+                    Ok((store.device.check_space)(store.releases[index].count_missing_bytes())?)
+                }),
+            };
+            result.unwrap_or_else(|error| refuse_release(&mut self.releases[index], &error));
         }
         while let Some(index) = self.releases.iter().position(|release| {
             release.is_complete() && release.check_result.is_none() && Some(release.id) != self.running
         }) {
-            let (result, id) = (self.device.check_release(&self.releases[index]), self.releases[index].id);
+            let result = self.retry_with_space(|store| store.device.check_release(&store.releases[index]));
+            let id = self.releases[index].id;
             self.releases[index].check_result = Some(Ok(()));
             match result.and_then(|()| self.update_activation(index, |_| ())) {
                 Ok(()) => info!(release = %id, "a release has passed its check"),
@@ -423,6 +456,13 @@ impl Store {
 
     /// Stages the release `file`. A release that this device cannot run is refused, and so does not spread from here.
     pub fn import_release(&mut self, file: &mut (impl Read + Seek)) -> Result<ReleaseId, ReleaseError> {
+        self.retry_with_space(|store| {
+            file.rewind()?;
+            store.import_file(file)
+        })
+    }
+
+    fn import_file(&mut self, file: &mut (impl Read + Seek)) -> Result<ReleaseId, ReleaseError> {
         let metadata = Metadata { signed_header: SignedHeader::read_file(file)?, activation: None };
         metadata.check_signatures(&self.device.recovery_key)?;
         metadata.signed_header.header.find_executable(self.device.get_target()?)?;

@@ -188,6 +188,13 @@ impl StoredRelease {
         Ok(())
     }
 
+    /// Deletes the blocks and the executable, and keeps the metadata.
+    pub fn discard_content(&mut self) -> io::Result<()> {
+        self.blocks.set_len(0)?;
+        (self.stored_block_count, self.next_block_hash) = (0, self.get_header().first_block_hash);
+        fs::remove_file(self.directory.join(EXECUTABLE_NAME))
+    }
+
     /// Appends the missing blocks from `file`, which is positioned at the first block of this release.
     pub fn import_blocks(&mut self, file: &mut (impl Read + Seek)) -> Result<(), ReleaseError> {
         file.seek_relative(i64::from(self.stored_block_count) * BLOCK_BYTES as i64)?;

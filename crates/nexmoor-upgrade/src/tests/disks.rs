@@ -117,3 +117,33 @@ fn a_restart_between_the_decision_of_a_correction_and_its_switch_runs_the_previo
     mesh.start_device(4);
     assert_eq!(mesh.get_status(4).running, Some(previous));
 }
+
+#[test]
+fn a_correction_takes_the_space_of_the_release_that_exits_at_its_start() {
+    for has_previous_release in [false, true] {
+        let mut mesh = TestMesh::new(5, WISUN);
+        let previous = has_previous_release.then(|| mesh.upgrade_devices(1));
+        mesh.stage_release(&sign_release(2).1).unwrap();
+        mesh.run_for(8 * PERIOD);
+        mesh.activate_release();
+        mesh.run_for(3 * PERIOD);
+        for node in 0..5 {
+            // Device 2 has space for the correction's blocks, but not for its executable.
+            let (device, spare_bytes) =
+                (&mut mesh.devices[node as usize], if node == 2 { 90_000 } else { 25_000 });
+            device.capacity_bytes = Some(count_file_bytes(device.directory.path()) + spare_bytes);
+            (0..MAX_START_COUNT).for_each(|_| mesh.start_device(node));
+        }
+        let id = mesh.stage_release(&sign_release(3).1).unwrap();
+        for _ in 0..4 {
+            mesh.run_for(2 * PERIOD);
+            (0..5).for_each(|node| mesh.get_channel(node).store.forget_refusals());
+            mesh.start_device(1);
+            assert_eq!(mesh.list_running_ids(), [previous; 5]);
+        }
+        assert_eq!(mesh.get_channel(0).list_unstaged_devices(), [0; 0]);
+        mesh.activate_release();
+        mesh.run_for(3 * PERIOD);
+        assert_eq!(mesh.list_running_ids(), [Some(id); 5]);
+    }
+}

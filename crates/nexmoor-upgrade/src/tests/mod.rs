@@ -86,6 +86,14 @@ fn sign_release(number: u32) -> (ReleaseId, Vec<u8>) {
     sign_executables(&get_recovery_key(), number, &executables)
 }
 
+fn count_file_bytes(directory: &Path) -> u64 {
+    let count_bytes = |entry: fs::DirEntry| match entry.metadata().unwrap() {
+        metadata if metadata.is_dir() => count_file_bytes(&entry.path()),
+        metadata => metadata.len(),
+    };
+    fs::read_dir(directory).unwrap().flatten().map(count_bytes).sum()
+}
+
 struct TestDevice {
     directory: TempDir,
     machine: u16,
@@ -95,6 +103,8 @@ struct TestDevice {
     key_generation: u8,
     /// The largest write that fits on its disk.
     free_byte_count: Arc<AtomicU64>,
+    /// A limit on the size of all its files, from its next start on.
+    capacity_bytes: Option<u64>,
     /// The offset in the cycle of each switch.
     switch_offsets: Vec<Duration>,
     sent_byte_count: usize,
@@ -122,6 +132,7 @@ impl TestMesh {
             is_in_service: true,
             key_generation: 0,
             free_byte_count: Arc::new(u64::MAX.into()),
+            capacity_bytes: None,
             switch_offsets: Vec::new(),
             sent_byte_count: 0,
         });
@@ -163,9 +174,15 @@ impl TestMesh {
     fn run_executable(&mut self, node: u32, own_path: PathBuf) {
         let (neighbors, free_byte_count) =
             (self.list_neighbors(node), self.devices[node as usize].free_byte_count.clone());
-        let check_space = move |byte_count| match byte_count <= free_byte_count.load(Ordering::Relaxed) {
-            true => Ok(()),
-            false => Err(std::io::ErrorKind::StorageFull.into()),
+        let TestDevice { directory, capacity_bytes, .. } = &self.devices[node as usize];
+        let (path, capacity_bytes) = (directory.path().to_owned(), *capacity_bytes);
+        let check_space = move |byte_count| {
+            let is_within_capacity =
+                capacity_bytes.is_none_or(|capacity| count_file_bytes(&path) + byte_count <= capacity);
+            match is_within_capacity && byte_count <= free_byte_count.load(Ordering::Relaxed) {
+                true => Ok(()),
+                false => Err(std::io::ErrorKind::StorageFull.into()),
+            }
         };
         let check_executable = |path: &Path| match fs::read(path).unwrap().ends_with(FAULTY_MARK) {
             true => Err("the stored state has a later format".to_string()),

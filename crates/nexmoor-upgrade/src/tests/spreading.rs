@@ -255,10 +255,13 @@ fn a_device_that_loses_its_disk_counts_as_unstaged_until_it_has_the_release_agai
 }
 
 #[test]
-fn known_issue_a_release_does_not_cross_a_link_that_loses_long_frames() {
-    let filter_frame = Box::new(|_, frame: Vec<u8>| (frame.len() <= 600).then_some(frame));
-    let mut mesh = TestMesh { filter_frame, ..TestMesh::new(3, WISUN) };
-    mesh.stage_release(&sign_release(1).1).unwrap();
-    mesh.run_for(20 * PERIOD);
-    assert_eq!(mesh.get_status(1).staged.unwrap().stored_block_count, 0, "the known issue is fixed");
+fn a_release_crosses_a_link_that_loses_long_frames() {
+    for max_byte_count in [600, 200] {
+        let filter_frame =
+            Box::new(move |_, frame: Vec<u8>| (frame.len() <= max_byte_count).then_some(frame));
+        let mut mesh = TestMesh { filter_frame, ..TestMesh::new(3, WISUN) };
+        mesh.stage_release(&sign_release(1).1).unwrap();
+        mesh.run_for(20 * PERIOD);
+        assert!(mesh.get_status(1).staged.unwrap().is_ready, "frames of up to {max_byte_count} bytes");
+    }
 }
