@@ -30,4 +30,4 @@ if command -v cargo-nextest >/dev/null; then
 else
   cargo test --locked --workspace
 fi
-(cd audit && ../target/python/bin/python -m nexmoor_audit --short --devices 12 --binary ../target/debug/nexmoor)
+(cd audit && ../target/python/bin/python -m nexmoor_audit --short --phase valves --devices 12 --binary ../target/debug/nexmoor)

@@ -105,4 +105,7 @@ fn the_steady_solver_judges_no_workflow_with_state_or_groups() {
         assert!(output.status.success(), "{settings}: {output:?}");
         assert!(String::from_utf8_lossy(&output.stdout).contains(r#""is_history_checked":false"#));
     }
+    let output = run_nexmoor(directory.path(), "simulate valley --set mean_moisture.group_by=farm");
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("the values were not checked") && !text.contains("violations: 0"), "{text}");
 }

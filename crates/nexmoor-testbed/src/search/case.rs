@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use nexmoor_core::NodeId;
-use nexmoor_plan::{DEFAULT_RADIO_PROFILE, KeySource, LayoutSettings, PlanError, RADIO_PROFILES, build_plan};
+use nexmoor_plan::{
+    DEFAULT_RADIO_PROFILE, KeySource, LayoutSettings, PlanError, RADIO_PROFILES, build_plan,
+    get_radio_profile,
+};
 use rand::Rng;
 
 use super::schedule::build_schedule;
@@ -13,7 +16,9 @@ use crate::generate::{GenerateOptions, Kind, Placement, Topology, generate_scena
 use crate::random::{Generator, create_generator};
 use crate::scenario::Scenario;
 
-/// Promise 4's time to settle, on the default radio.
+/// The default radio of a deployment, which has collisions and MAC retries.
+const WISUN_PROFILE: &str = "wisun";
+/// Promise 4's time to settle, on the default radios of a scenario and of a deployment.
 const PROMISED_SETTLE_S: f64 = 30.0;
 /// The same on other radios, with `jacobi` and while firmware stays corrupt, for which no time is promised.
 const RELAXED_SETTLE_S: f64 = 150.0;
@@ -135,7 +140,7 @@ fn sample_options(generator: &mut Generator, seed: u64, size: MeshSize) -> Gener
     let radio_profile = if generator.random_bool(0.75) {
         DEFAULT_RADIO_PROFILE
     } else {
-        // Cases have no collisions, which MAC retries imply.
+        // MAC retries imply collisions, which only `Case::generate_on_wisun` has.
         let profiles = RADIO_PROFILES.into_iter().filter(|profile| profile.1.mac_retry_count == 0);
         choose_item(generator, &Vec::from_iter(profiles)).0
     };
@@ -157,8 +162,21 @@ fn sample_options(generator: &mut Generator, seed: u64, size: MeshSize) -> Gener
 impl Case {
     /// Returns the case of `seed`.
     pub fn generate(seed: u64, size: MeshSize) -> Result<Self, PlanError> {
+        Self::generate_case(seed, size, false)
+    }
+
+    /// Returns the case of `seed` on the default radio of a deployment.
+    pub fn generate_on_wisun(seed: u64, size: MeshSize) -> Result<Self, PlanError> {
+        Self::generate_case(seed, size, true)
+    }
+
+    fn generate_case(seed: u64, size: MeshSize, is_wisun: bool) -> Result<Self, PlanError> {
         let generator = &mut create_generator(seed, "search", 0);
-        let options = sample_options(generator, seed, size);
+        let mut options = sample_options(generator, seed, size);
+        if is_wisun {
+            (options.radio_profile, options.medium) =
+                (WISUN_PROFILE.into(), get_radio_profile(WISUN_PROFILE)?.medium);
+        }
         let mut scenario = generate_scenario(&options)?;
         scenario.deployment.layout = LayoutSettings {
             cell_size: choose_item(generator, &[2, 3, 4, 6, 12]),
@@ -209,7 +227,8 @@ impl Case {
     /// Returns the time in which the mesh must settle once it is quiet.
     pub fn get_settle_limit_s(&self) -> f64 {
         let is_corrupt = |fault: &Fault| fault.is_active(self.quiet_s) && fault.kind.is_corrupt_firmware();
-        let is_promised = self.options.radio_profile == DEFAULT_RADIO_PROFILE
+        let is_promised = [DEFAULT_RADIO_PROFILE, WISUN_PROFILE]
+            .contains(&self.options.radio_profile.as_str())
             && !self.scenario.faults.iter().any(is_corrupt)
             && self.options.overrides.iter().all(|(_, value)| value != "jacobi");
         self.get_absence_s() + if is_promised { PROMISED_SETTLE_S } else { RELAXED_SETTLE_S }

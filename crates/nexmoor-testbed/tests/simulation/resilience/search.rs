@@ -28,6 +28,23 @@ fn the_first_sharded_seeds_keep_every_promise() {
 }
 
 #[test]
+#[should_panic(expected = "settle late")]
+fn known_issue_some_seeds_settle_late_on_wisun() {
+    let mut late_seeds = Vec::new();
+    for seed in get_seeds(0..31) {
+        if let Err(failure) = Case::generate_on_wisun(seed, MeshSize::Small).unwrap().check_promises() {
+            assert!(
+                failure.kind.is_liveness(),
+                "{failure}\nreplay: nexmoor search --wisun --seeds {seed}..{}",
+                seed + 1
+            );
+            late_seeds.push(seed);
+        }
+    }
+    assert!(late_seeds.is_empty(), "the seeds {late_seeds:?} settle late");
+}
+
+#[test]
 fn a_mesh_that_cannot_settle_fails_and_its_schedule_is_minimized() {
     let mut case = Case::generate(276, MeshSize::Small).unwrap();
     let nodes = 0..case.scenario.get_node_count() as u32;

@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use nexmoor_testbed::generate::write_scenario;
-use nexmoor_testbed::search::{Case, Failure, MeshSize, MetastabilityCase, check_seed};
+use nexmoor_testbed::search::{Case, Failure, MeshSize, MetastabilityCase};
 use serde::Serialize;
 
 use super::{Context, Outcome};
@@ -31,8 +31,11 @@ pub(super) struct Arguments {
     /// Use meshes of 24 to 120 devices whose regions have several shards
     #[arg(long, conflicts_with = "large")]
     sharded: bool,
+    /// Run every seed on the default radio of a deployment, which has collisions and MAC retries
+    #[arg(long)]
+    wisun: bool,
     /// Search for congestion that outlasts a long fault, on meshes of 30 devices or more and on every medium
-    #[arg(long, conflicts_with_all = ["minimize", "large", "sharded"])]
+    #[arg(long, conflicts_with_all = ["minimize", "large", "sharded", "wisun"])]
     metastable: bool,
     /// The largest mesh of --metastable
     #[arg(long, value_name = "COUNT", default_value_t = 1000, requires = "metastable",
@@ -73,7 +76,17 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let (
         start,
-        Arguments { seeds, threads, minimize, large, sharded, metastable, max_nodes, scenario_directory },
+        Arguments {
+            seeds,
+            threads,
+            minimize,
+            large,
+            sharded,
+            wisun,
+            metastable,
+            max_nodes,
+            scenario_directory,
+        },
     ) = (Instant::now(), arguments);
     let (size, size_option) = match (large, sharded) {
         (true, _) => (MeshSize::Large, " --large"),
@@ -82,8 +95,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     };
     let replay_options = match metastable {
         true => format!("--metastable --max-nodes {max_nodes}"),
-        false => format!("--minimize{size_option}"),
+        false => format!("--minimize{size_option}{}", if wisun { " --wisun" } else { "" }),
     };
+    let generate_case = if wisun { Case::generate_on_wisun } else { Case::generate };
     // The result says whether the seed was checked for safety only.
     let run_seed = |seed| match metastable {
         true => {
@@ -94,7 +108,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             }
             result.map(|()| false)
         }
-        false => check_seed(seed, size).map(|recovery_s| recovery_s.is_none()),
+        false => generate_case(seed, size)?.check_promises().map(|recovery_s| recovery_s.is_none()),
     };
     let seed_count = seeds.end - seeds.start;
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
@@ -112,7 +126,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             if let Err(failure) = result {
                 safety_failure_count.fetch_add((!failure.kind.is_liveness()).into(), Ordering::Relaxed);
                 failure_count.fetch_add(1, Ordering::Relaxed);
-                let case = minimize.then(|| Case::generate(seed, size).ok()).flatten();
+                let case = minimize.then(|| generate_case(seed, size).ok()).flatten();
                 let minimal_schedule = case.map(|case| case.minimize_schedule(failure.kind).to_string());
                 let report = FailureReport { seed, failure, minimal_schedule };
                 progress

@@ -315,12 +315,19 @@ fn format_run(report: &RunReport) -> String {
         violation_count,
         ..
     } = report;
+    let verdict = match report.is_history_checked {
+        true => format!("violations: {violation_count}"),
+        false => format!(
+            "the values were not checked, since the central solver covers only the built-in workflow without state or \
+             groups; {violation_count} violations of the protocol's invariants"
+        ),
+    };
     format!(
         "{device_count} devices, seed {seed}: {sent_frame_count} frames sent, \
          {refused_frame_count} refused by a full queue, {collision_count} collisions, \
          {half_duplex_loss_count} half-duplex losses, {channel_access_failure_count} channel access failures, \
          at most {max_pending_bytes} bytes pending, \
-         {wall_time_s:.1} s of wall time\n{shares}\nviolations: {violation_count}\n{}",
+         {wall_time_s:.1} s of wall time\n{shares}\n{verdict}\n{}",
         report.violations.join("\n")
     )
 }
