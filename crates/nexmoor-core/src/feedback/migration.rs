@@ -10,7 +10,7 @@ use super::{RegionState, Series};
 use crate::environment::Environment;
 use crate::manifest::StateHistory;
 use crate::wire::StateStatus;
-use crate::{Round, ZoneId};
+use crate::{Manifest, Round, ZoneId};
 
 /// The states of the earlier log, which include the same binding rounds.
 pub(crate) struct StateSources<'a> {
@@ -103,11 +103,15 @@ pub(crate) fn derive_state(
             ..series
         }
     };
-    let mut series = Vec::from_iter(manifest.workflow.list_state_histories().map(derive_series));
-    // An epoch starts in the cycle after its plan, so it tells the operator's time.
+    let series = Vec::from_iter(manifest.workflow.list_state_histories().map(derive_series));
+    (!series.is_empty()).then_some(RegionState { round: Round(0), series })
+}
+
+/// Returns `state` at the operator's time, if `manifest` tells that. An epoch starts in the cycle after its plan.
+pub(crate) fn confirm_clocks(manifest: &Manifest, mut state: RegionState) -> RegionState {
     if let Some(epoch) = manifest.lineage.epoch.filter(|_| manifest.starts_epoch()) {
         let cycle = manifest.workflow.policy.locate_cycle(epoch.start_time).0.saturating_sub(1);
-        series.iter_mut().for_each(|series| series.status = series.status.confirm_clocks(cycle));
+        state.series.iter_mut().for_each(|series| series.status = series.status.confirm_clocks(cycle));
     }
-    (!series.is_empty()).then_some(RegionState { round: Round(0), series })
+    state
 }

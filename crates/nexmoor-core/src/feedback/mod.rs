@@ -20,7 +20,7 @@ pub(crate) use self::codec::{decode_states, encode_states};
 pub(crate) use self::delivery::{decode_device_values, encode_device_values};
 pub(crate) use self::initial::label_values;
 pub use self::initial::{compute_layout_hash, list_initial_elements};
-pub(crate) use self::migration::{StateSources, derive_state};
+pub(crate) use self::migration::{StateSources, confirm_clocks, derive_state};
 use crate::environment::Environment;
 use crate::manifest::StageSpec;
 use crate::stage::{StageValues, StoredValues};

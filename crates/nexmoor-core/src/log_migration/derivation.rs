@@ -7,9 +7,13 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
-use crate::feedback::StateSources;
+use crate::environment::Environment;
+use crate::feedback::{RegionState, StateSources, confirm_clocks, derive_state};
+use crate::pipeline::replay_next_state;
 use crate::table::{Entry, EntryInput, Table};
-use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan, RecordVersion, StatePlan};
+use crate::wire::{
+    Agreement, Boot, CarriedTable, Copies, DerivationPlan, RecordVersion, ReplayPlan, StatePlan,
+};
 use crate::{Mesh, NodeId, Round};
 
 /// The most holders of one table, and the most copies that one entry follows from. A region has at most 24 site members,
@@ -23,7 +27,10 @@ pub(super) fn is_plan_bounded(mesh: &Mesh, plan: &DerivationPlan) -> bool {
         copies.map(|copies| copies.tables.len().max(1)).sum::<usize>()
     };
     plan.locations.iter().all(|(_, holders)| holders.is_within(mesh) && holders.get_count() <= MAX_COPY_COUNT)
-        && plan.state.as_ref().is_none_or(|state| state.tables.len() <= MAX_COPY_COUNT)
+        && plan.state.as_ref().is_none_or(|state| {
+            state.list_table_ids().count() <= MAX_COPY_COUNT
+                && state.replay.as_ref().is_none_or(|replay| replay.binding.is_well_formed(mesh))
+        })
         && mesh.get_zone_nodes(plan.region).iter().all(|node| count_copies(node) <= MAX_COPY_COUNT)
 }
 
@@ -112,14 +119,51 @@ fn select_recovered(copies: Vec<Vec<Entry>>, witness_count: u8) -> Entry {
     Entry { is_unknown: true, ..entry }
 }
 
-/// Returns the states that `plan` names, or `None` if the state is lost. Its tables must be in `tables`.
-pub(super) fn list_state_sources<'a>(
+/// Returns the input of each device in the round of `replay`, whose tables must be in `tables`.
+fn list_replayed_inputs(
+    mesh: &Mesh,
+    replay: &ReplayPlan,
+    tables: &BTreeMap<Digest, Arc<CarriedTable>>,
+) -> Vec<Option<Vec<f64>>> {
+    let find_input = |node: NodeId| {
+        let find_entry = |id: &Digest| convert_entry(mesh, &tables[id], node);
+        let entry = replay.tables.iter().find_map(find_entry);
+        let entry =
+            entry.unwrap_or_else(|| select_newest(replay.substitute_tables.iter().filter_map(find_entry)));
+        Some(entry.input?.values?.to_vec())
+    };
+    mesh.get_nodes().map(find_input).collect()
+}
+
+/// Returns the first state of the region of `plan`, or `None` if the workflow has none. Its tables must be in `tables`.
+pub(super) fn derive_first_state(
+    environment: &Environment,
     plan: &DerivationPlan,
-    tables: &'a BTreeMap<Digest, Arc<CarriedTable>>,
-) -> Option<StateSources<'a>> {
-    let &StatePlan { log_version, is_same_region, is_diverged, tables: ref ids } = plan.state.as_ref()?;
-    let states = ids.iter().filter_map(|id| Some(&**tables[id].table.get_states().last()?)).collect();
-    Some(StateSources { log_version, is_same_region, is_diverged, states })
+    tables: &BTreeMap<Digest, Arc<CarriedTable>>,
+) -> Option<RegionState> {
+    let sources = plan.state.as_ref().map(|state| {
+        let &StatePlan { log_version, is_same_region, is_diverged, tables: ref ids, .. } = state;
+        let states = ids.iter().filter_map(|id| Some(&**tables[id].table.get_states().last()?)).collect();
+        StateSources { log_version, is_same_region, is_diverged, states }
+    });
+    let derive_region = |region| derive_state(environment, region, sources.as_ref());
+    let mut state = derive_region(plan.region)?;
+    if let Some((replay, sources)) =
+        plan.state.as_ref().and_then(|state| state.replay.as_ref()).zip(sources.as_ref())
+    {
+        let inputs = list_replayed_inputs(&environment.mesh, replay, tables);
+        let next = replay_next_state(environment, &replay.binding, &inputs, derive_region, plan.region)?;
+        // A state that has begun since that round does not include it.
+        let workflow = &environment.mesh.get_manifest().workflow;
+        for ((series, next), (_, history)) in
+            state.series.iter_mut().zip(next.series).zip(workflow.list_state_histories())
+        {
+            if history.first_manifest <= sources.log_version {
+                *series = next;
+            }
+        }
+    }
+    Some(confirm_clocks(environment.mesh.get_manifest(), state))
 }
 
 /// Returns the table of `plan`, or `None` if one of its tables is not in `tables`. The plan's region must be valid.

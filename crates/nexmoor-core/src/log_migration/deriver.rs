@@ -7,10 +7,9 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::derivation::{derive_table, is_plan_bounded, list_state_sources};
+use super::derivation::{derive_first_state, derive_table, is_plan_bounded};
 use super::publish_request;
 use crate::crypto::Digest;
-use crate::feedback::derive_state;
 use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::storage::EarlierLog;
@@ -145,9 +144,7 @@ impl Job {
             publish_request(runtime, Topic::Fetch(*id), *id, Audience::Any, request, holders);
         }
         let Some(mut table) = derive_table(&mesh, plan, tables) else { return };
-        if let Some(state) =
-            derive_state(&runtime.environment, plan.region, list_state_sources(plan, tables).as_ref())
-        {
+        if let Some(state) = derive_first_state(&runtime.environment, plan, tables) {
             table = table.add_state(&Arc::new(state));
         }
         let derivation = Derivation { plan: plan.compute_digest(), table: table.get_digest() };

@@ -9,11 +9,11 @@ use alloc::vec::Vec;
 
 use super::operator_values::convert_values;
 use crate::ids::collect_unique_ids;
-use crate::manifest::KeyPrefix;
+use crate::manifest::{KeyPrefix, ParameterField};
 use crate::storage::{EarlierLog, MemberState};
 use crate::wire::{
-    CarriedTable, Checkpoint, FormerCommittee, HeldState, NodeSet, Proposal, Report, Source, StateVersion,
-    UsedCycles,
+    BindingRound, CarriedTable, Checkpoint, FormerCommittee, HeldState, NodeSet, Proposal, Report, Source,
+    StateVersion, UsedCycles,
 };
 use crate::{Mesh, NodeId, Round};
 
@@ -71,6 +71,20 @@ impl<'a> Translation<'a> {
         absences.iter().map(convert_group).filter(|(_, devices)| !devices.is_empty()).collect()
     }
 
+    fn convert_binding_round(&self, binding: &BindingRound) -> BindingRound {
+        let convert_parameter = |field: &ParameterField| {
+            let position = self.log.index.parameter_names.iter().position(|name| *name == field.name)?;
+            binding.parameters.get(position)?.filter(|value| Some(*value) != field.default)
+        };
+        BindingRound {
+            excluded: self.convert_nodes(&binding.excluded),
+            suspended: self.convert_nodes(&binding.suspended),
+            dropped: self.convert_nodes(&binding.dropped),
+            parameters: self.mesh.get_manifest().workflow.parameters.iter().map(convert_parameter).collect(),
+            ..*binding
+        }
+    }
+
     fn convert_checkpoint(&self, checkpoint: &Checkpoint) -> Arc<Checkpoint> {
         let convert_source = |source: &Source| match source {
             Source::Table { id, site_members } => {
@@ -109,7 +123,7 @@ fn list_site_members(
     [is_recovery, has_state]: [bool; 2],
 ) -> NodeSet {
     let sources = checkpoints.iter().flat_map(|checkpoint| &checkpoint.sources);
-    let lacks_state = has_state && sources.clone().any(|(_, source)| !matches!(source, Source::Table { .. }));
+    let lacks_state = has_state && checkpoints.iter().any(|checkpoint| !checkpoint.has_all_tables());
     let committees = sources.filter_map(|(_, source)| match source {
         Source::Table { site_members, .. } if is_recovery || lacks_state => Some(site_members),
         Source::Replicas { committee, .. } => Some(&committee.members),
@@ -184,7 +198,14 @@ pub(super) fn build_report(
         let ancestry = &mesh.get_manifest().lineage.ancestry;
         log.has_begun() && ancestry.find_ancestor(log.index.version, log.index.digest) == Some(false)
     };
+    let may_lack_state = is_recovery || checkpoints.iter().any(|checkpoint| !checkpoint.has_all_tables());
+    let binding_rounds = stateful_logs.clone().filter(|_| may_lack_state).flat_map(|log| {
+        let translation = Translation::new(mesh, log, &nodes_by_key);
+        let rounds = log.binding_rounds.iter();
+        rounds.map(move |(binding, tables)| (translation.convert_binding_round(binding), tables.clone()))
+    });
     let report = Report {
+        binding_rounds: binding_rounds.collect(),
         node,
         // A start of the running manifest says nothing about the votes in the earlier logs.
         complete_from: member

@@ -8,7 +8,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::state_selection::{find_min_version, select_candidate};
+use super::state_selection::{select_candidate, select_surviving_state};
 use crate::command::VersionedParameter;
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
@@ -441,12 +441,12 @@ impl<'a> ReportSet<'a> {
                 && !manifest.is_epoch_pending(checkpoint.round);
             return Some(StateSelection::Checkpoint(checkpoint, is_same_region));
         }
-        let saved = sources.clone().find_map(|source| match source {
-            Source::UnsavedState(round) => {
-                select_candidate(&self.reports, StateVersion::from_binding_round(*round), witness_count)
-            }
+        let unsaved_version = sources.clone().find_map(|source| match source {
+            Source::UnsavedState(round) => Some(StateVersion::from_binding_round(*round)),
             _ => None,
         });
+        let saved =
+            unsaved_version.and_then(|version| select_candidate(&self.reports, version, witness_count));
         if let Some(candidate) = saved.filter(|candidate| candidate.holder_count >= witness_count) {
             return Some(StateSelection::Disks(candidate.to_plan(), true));
         }
@@ -456,11 +456,8 @@ impl<'a> ReportSet<'a> {
             _ => true,
         };
         sources.clone().all(has_reported).then_some(())?;
-        let candidate = select_candidate(&self.reports, find_min_version(&self.reports), witness_count);
-        Some(
-            candidate
-                .map_or(StateSelection::None, |candidate| StateSelection::Disks(candidate.to_plan(), false)),
-        )
+        let plan = select_surviving_state(&self.reports, unsaved_version, witness_count);
+        Some(plan.map_or(StateSelection::None, |plan| StateSelection::Disks(plan, false)))
     }
 
     /// Returns the plan of `region`, or `None` if further reports are needed. If there are `recovery_sources`, their

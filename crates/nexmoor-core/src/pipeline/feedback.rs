@@ -9,7 +9,7 @@ use super::state_time::{find_clock_error, find_retained_step, has_timed_state};
 use crate::environment::Environment;
 use crate::feedback::{Elements, RegionState, Series, label_values};
 use crate::stage::{FinishedDevice, Payload, StageError, StateTime, Stateful};
-use crate::wire::{StageState, StateStatus};
+use crate::wire::{RoundHeader, StageState, StateStatus};
 use crate::{NodeId, Reason, Round, ZoneId};
 
 /// One region in a binding round. No stage but the omitted ones may be running, and the cell results must be held.
@@ -21,6 +21,29 @@ pub(super) struct FinishedRegion<'a> {
     pub get_input: &'a dyn Fn(NodeId) -> Option<&'a [f64]>,
     /// The indexes of the stages whose iterations the log has given up on, and of those that read one.
     pub omitted: BTreeSet<usize>,
+}
+
+/// Returns the indexes of the stages without whose results the next state is exact: those on which no state depends, and
+/// each that can defer this round. They follow from the round's header alone, so all members omit the same.
+pub(super) fn list_optional_stages(environment: &Environment, header: &RoundHeader) -> BTreeSet<usize> {
+    let (workflow, statuses) = (&environment.mesh.get_manifest().workflow, &header.state.statuses);
+    let mut required = Vec::new();
+    for (index, _) in workflow.list_state_histories() {
+        let stage = environment.stages[index].get_state();
+        let has_deferred_cycle =
+            statuses.get(index).and_then(|status| status.get_time()?.deferred_cycle).is_some();
+        let can_defer = stage.is_some_and(Stateful::completes_deferred_rounds) && !has_deferred_cycle;
+        required.extend((!can_defer).then_some(index));
+        required.extend(workflow.stages[index].get_upstream_indexes());
+        required.extend(stage.into_iter().flat_map(Stateful::list_evaluated_stages));
+    }
+    let mut optional = BTreeSet::from_iter(0..workflow.stages.len());
+    while let Some(index) = required.pop() {
+        if optional.remove(&index) {
+            required.extend(workflow.stages[index].get_upstream_indexes());
+        }
+    }
+    optional
 }
 
 /// Moves the sum of each key to its first element. The others stay 0, so that a batch need not carry them.

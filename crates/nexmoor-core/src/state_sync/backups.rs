@@ -1,7 +1,8 @@
 //! Keeps a copy of each region's tables outside that region, if they hold the stages' state. Devices can submit their inputs
 //! again, but nothing restores a usage or a head.
 //!
-//! No round waits for a backup. A decision names each table by its hash, so a new site can take it from there.
+//! No round waits for a backup. A decision names each table by its hash, so a new site can take it from there. A backup
+//! stays until a later one has arrived, so an epoch finds it even if the region fails in between.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -30,6 +31,12 @@ pub(super) fn list_backup_members(mesh: &Mesh, configuration: &Configuration, re
         .collect()
 }
 
+/// Returns the regions of which `node` keeps a backup in `configuration`.
+pub(crate) fn list_backup_regions(mesh: &Mesh, configuration: &Configuration, node: NodeId) -> Vec<ZoneId> {
+    let regions = mesh.get_regions().iter().copied();
+    regions.filter(|region| list_backup_members(mesh, configuration, *region).contains(&node)).collect()
+}
+
 /// The regions of which this device keeps a backup.
 #[derive(Default)]
 pub(crate) struct Backups(BTreeMap<ZoneId, TableSync>);
@@ -38,13 +45,12 @@ impl Backups {
     /// Takes and leaves the backups of the latest configuration.
     pub fn follow_configuration(&mut self, runtime: &Runtime) {
         let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
-        let is_kept = |region: &&ZoneId| {
-            list_backup_members(mesh, &configuration, **region).contains(&runtime.environment.node)
-        };
-        let take_backup = |region: &ZoneId| {
-            (*region, self.0.remove(region).unwrap_or_else(|| TableSync::new(mesh, *region)))
-        };
-        self.0 = mesh.get_regions().iter().filter(is_kept).map(take_backup).collect();
+        let take_backup =
+            |region: ZoneId| (region, self.0.remove(&region).unwrap_or_else(|| TableSync::new(mesh, region)));
+        self.0 = list_backup_regions(mesh, &configuration, runtime.environment.node)
+            .into_iter()
+            .map(take_backup)
+            .collect();
     }
 
     pub fn list_mut(&mut self) -> impl Iterator<Item = &mut TableSync> {

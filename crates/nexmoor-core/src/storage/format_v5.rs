@@ -87,6 +87,7 @@ fn convert_index(index: Index) -> ManifestIndex {
         operator_keys: index.operator_keys,
         schedule: index.schedule,
         parameter_names: index.parameter_names,
+        parameter_defaults: Vec::new(),
         first_configuration: index.first_configuration,
         council: index.council,
         regions: index.regions,
@@ -104,6 +105,7 @@ fn convert_log(log: Log) -> EarlierLog {
         prepared_checkpoints: log.prepared_checkpoints,
         tables: log.tables,
         has_unlogged_state: log.has_unlogged_state,
+        binding_rounds: Vec::new(),
     }
 }
 

@@ -94,6 +94,12 @@ impl TableStore {
         tables.flat_map(|held| held.table.get_states()).any(|state| state.round == round)
     }
 
+    /// Returns the digest of the table of `region` with the latest round.
+    pub fn find_latest_digest(&self, region: ZoneId) -> Option<Digest> {
+        let tables = self.0.iter().filter(|held| held.region == region);
+        Some(tables.max_by_key(|held| held.round)?.table.get_digest())
+    }
+
     /// Drops the tables of the rounds up to `decided_round`, except the `named` ones.
     pub fn drop_tables(&mut self, decided_round: Round, named: &[Digest]) {
         self.0.retain(|held| held.round > decided_round || named.contains(&held.table.get_digest()));

@@ -14,7 +14,7 @@ use crate::command::VersionedParameter;
 use crate::crypto::Digest;
 use crate::manifest::{Committee, KeyPrefix, get_log_version};
 use crate::table::Table;
-use crate::{NodeId, Round, ZoneId};
+use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// A committee of an earlier log.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,6 +68,11 @@ impl Checkpoint {
     /// Returns the id by which reports name the checkpoint.
     pub fn compute_id(&self) -> CheckpointId {
         (self.round, Digest::compute("checkpoint", self))
+    }
+
+    /// Returns whether named tables have every entry, and the state after the latest binding round.
+    pub(crate) fn has_all_tables(&self) -> bool {
+        self.sources.iter().all(|(_, source)| matches!(source, Source::Table { .. }))
     }
 }
 
@@ -133,6 +138,34 @@ pub struct HeldState {
     pub id: Digest,
 }
 
+/// What the stages of a binding round have read, besides the tables.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BindingRound {
+    /// The round.
+    pub round: Round,
+    /// The cycle that it binds.
+    pub cycle: u64,
+    /// [`StateHeader::round`](super::StateHeader::round) of the state that it has read.
+    pub state_round: Round,
+    /// [`Membership::excluded`](super::Membership::excluded).
+    pub excluded: NodeSet,
+    /// [`Membership::suspended`](super::Membership::suspended).
+    pub suspended: NodeSet,
+    /// [`Membership::dropped`](super::Membership::dropped).
+    pub dropped: NodeSet,
+    /// The value of each parameter. `None` stands for its default.
+    pub parameters: Vec<Option<f64>>,
+}
+
+impl BindingRound {
+    /// Returns whether every id fits `mesh`, and every number is one that a round can have.
+    pub(crate) fn is_well_formed(&self, mesh: &Mesh) -> bool {
+        [&self.excluded, &self.suspended, &self.dropped].iter().all(|set| set.is_within(mesh))
+            && self.parameters.iter().flatten().all(|value| value.is_finite())
+            && mesh.get_policy().locate_cycle(mesh.get_policy().get_cycle_start(self.cycle)).0 == self.cycle
+    }
+}
+
 /// A [`CarriedTable`] in a message. A few bytes can stand for many entries, so only a device that needs it decodes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EncodedCarriedTable {
@@ -195,6 +228,9 @@ pub struct Report {
     pub region_counts: Vec<(u32, u32)>,
     /// The version of each earlier log on the disk whose manifest is not an ancestor of the new one.
     pub diverged_versions: Vec<u32>,
+    /// The latest decided binding round and a later locked one, if the tables may lack their states. Each has the id of
+    /// one [`CarriedTable`] with its inputs for each region.
+    pub binding_rounds: Vec<(BindingRound, Vec<Digest>)>,
 }
 
 impl Signable for Report {
@@ -238,6 +274,27 @@ pub struct StatePlan {
     pub is_diverged: bool,
     /// The ids of the tables.
     pub tables: Vec<Digest>,
+    /// The binding round that those states lack.
+    pub replay: Option<ReplayPlan>,
+}
+
+/// A binding round whose next state no disks hold whole, so that a log migration computes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplayPlan {
+    /// The round.
+    pub binding: BindingRound,
+    /// The ids of the surviving tables with its inputs.
+    pub tables: Vec<Digest>,
+    /// The ids of the tables whose newest input stands in for that of a device which none of `tables` has.
+    pub substitute_tables: Vec<Digest>,
+}
+
+impl StatePlan {
+    /// Returns the ids of the tables that the plan reads.
+    pub fn list_table_ids(&self) -> impl Iterator<Item = &Digest> {
+        let replayed = self.replay.iter().flat_map(|replay| [&replay.tables, &replay.substitute_tables]);
+        self.tables.iter().chain(replayed.flatten())
+    }
 }
 
 /// The earlier tables from which the first table of a region follows.
@@ -262,7 +319,7 @@ impl DerivationPlan {
     /// Returns the ids of the tables that the plan reads, with repetitions.
     pub fn list_table_ids(&self) -> impl Iterator<Item = Digest> {
         let entry_ids = self.copies.iter().flat_map(|copies| copies.tables.iter().flatten());
-        entry_ids.chain(self.state.iter().flat_map(|state| &state.tables)).copied()
+        entry_ids.chain(self.state.iter().flat_map(StatePlan::list_table_ids)).copied()
     }
 }
 

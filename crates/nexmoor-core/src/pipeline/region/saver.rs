@@ -10,9 +10,8 @@ use crate::feedback::{NextState, RegionState};
 use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::evaluator::list_dependent_stages;
-use crate::pipeline::feedback::FinishedRegion;
+use crate::pipeline::feedback::{FinishedRegion, list_optional_stages};
 use crate::runtime::Runtime;
-use crate::stage::Stateful;
 use crate::state_sync::Fetch;
 use crate::table::Table;
 use crate::timer::Timer;
@@ -29,30 +28,6 @@ pub(super) struct StateSaver {
     written: BTreeSet<(Round, Round)>,
 }
 
-/// Returns the indexes of the stages without whose results the next state is exact: those on which no state depends, and
-/// each that can defer this round. They follow from the round's header alone, so all members omit the same.
-fn list_optional_stages(environment: &Environment, computation: &Computation) -> BTreeSet<usize> {
-    let (workflow, statuses) =
-        (&environment.mesh.get_manifest().workflow, &computation.snapshot.header.state.statuses);
-    let mut required = Vec::new();
-    for (index, _) in workflow.list_state_histories() {
-        let stage = environment.stages[index].get_state();
-        let has_deferred_cycle =
-            statuses.get(index).and_then(|status| status.get_time()?.deferred_cycle).is_some();
-        let can_defer = stage.is_some_and(Stateful::completes_deferred_rounds) && !has_deferred_cycle;
-        required.extend((!can_defer).then_some(index));
-        required.extend(workflow.stages[index].get_upstream_indexes());
-        required.extend(stage.into_iter().flat_map(Stateful::list_evaluated_stages));
-    }
-    let mut optional = BTreeSet::from_iter(0..workflow.stages.len());
-    while let Some(index) = required.pop() {
-        if optional.remove(&index) {
-            required.extend(workflow.stages[index].get_upstream_indexes());
-        }
-    }
-    optional
-}
-
 /// Returns the state with the id `round` that follows `computation`, or what this member lacks for it.
 fn compute_state(
     environment: &Environment,
@@ -65,7 +40,7 @@ fn compute_state(
         is_abandoned && computation.has_begun_iteration(index)
     });
     if round.0 >= StateVersion::WITHOUT_ITERATIONS {
-        omitted.extend(list_optional_stages(environment, computation));
+        omitted.extend(list_optional_stages(environment, &computation.snapshot.header));
     }
     if let Some(phase) = find_lacking_details(computation, region).filter(|_| !is_abandoned) {
         return NextState::Lacking(Vec::from([Dependency::Details(phase, region)]));
@@ -125,7 +100,7 @@ impl StateSaver {
         let id = Computations::compute_binding_id(round);
         let mut computation = computations.find_binding(round);
         if let Some(computation) = computation.as_mut().filter(|_| self.without_iterations.is_none())
-            && let optional = list_optional_stages(&runtime.environment, computation)
+            && let optional = list_optional_stages(&runtime.environment, &computation.snapshot.header)
             && (0..computation.history.len()).any(|index| {
                 computation.has_begun_iteration(index)
                     || (optional.contains(&index) && computation.list_begun_phases(index).next().is_some())

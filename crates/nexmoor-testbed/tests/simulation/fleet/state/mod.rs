@@ -111,6 +111,8 @@ struct Run {
     simulation: Simulation,
     bound_cycles: BTreeSet<usize>,
     has_iteration: bool,
+    /// The cycle whose heads the test has kept from being saved before a switch, so that the next round may complete them.
+    deferred_cycle: Option<usize>,
 }
 
 impl Run {
@@ -120,7 +122,7 @@ impl Run {
         let method =
             scenario.deployment.workflow.stages.iter().find_map(|stage| stage.settings.get("method"));
         let has_iteration = method.is_some_and(|method| *method != Setting::Text("direct".into()));
-        Self { simulation, bound_cycles: BTreeSet::new(), has_iteration }
+        Self { simulation, bound_cycles: BTreeSet::new(), has_iteration, deferred_cycle: None }
     }
 
     /// Runs until `offset_s` into `cycle`.

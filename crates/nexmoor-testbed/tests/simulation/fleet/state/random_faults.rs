@@ -145,11 +145,18 @@ pub(super) fn check_district(run: &Run, has_curtailment: bool, uncounted_sets: &
             *other == cycle && answer.reason.is_none() && answer.stage_index <= BALANCE
         });
         let answers = Vec::from_iter(answers.map(|(_, answer)| answer));
+        let is_pending = run.count_pending_devices(cycle) > 0;
+        let previous_cycle = run.bound_cycles.range(..cycle).next_back().copied();
+        assert!(
+            !is_pending
+                || (has_curtailment && previous_cycle.is_some() && previous_cycle == run.deferred_cycle),
+            "cycle {cycle} of {:?} is state_pending, and the test has interrupted cycle {:?}",
+            run.bound_cycles,
+            run.deferred_cycle
+        );
         let sets = match answers.first() {
             // Curtailment allocates nothing in the round that completes a deferred step.
-            _ if has_curtailment && run.count_pending_devices(cycle) > 0 => {
-                vec![(0..device_count as u32).map(NodeId).collect()]
-            }
+            _ if is_pending => vec![(0..device_count as u32).map(NodeId).collect()],
             Some(answer) => vec![[&answer.suspended[..], &answer.excluded].concat()],
             None if run.bound_cycles.contains(&cycle) => uncounted_sets.into(),
             None => vec![(0..device_count as u32).map(NodeId).collect()],

@@ -322,6 +322,7 @@ fn check_epoch_during_phase(deployment: &Deployment, mut run: Run, cycle: usize)
     drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
     run.run_until(cycle, 15.0);
     assert!(count_settled_devices(&run, cycle, ALLOCATION) > 0);
+    run.deferred_cycle = Some(cycle);
     let lost = list_expendable_members(&run, 6);
     crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
     let entry = submit_epoch(&mut run, deployment, &lost);
@@ -342,8 +343,7 @@ fn an_epoch_continues_the_state_if_no_site_has_finished_the_last_binding_round()
 
 /// A balance runs out in cycle 2, so its allocation takes a phase.
 #[test]
-#[should_panic(expected = "StateLost")]
-fn known_issue_an_epoch_loses_the_state_if_no_site_knows_the_last_binding_allocation() {
+fn an_epoch_replays_the_last_binding_round_if_no_site_knows_its_allocation() {
     let deployment = add_steady_solve(build_dense_district(DEVICE_COUNT, "direct"));
     let mut run = start_district(&deployment);
     drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
@@ -352,8 +352,17 @@ fn known_issue_an_epoch_loses_the_state_if_no_site_knows_the_last_binding_alloca
     crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
     let entry = submit_epoch(&mut run, &deployment, &lost);
     run.simulation.keep_values(entry, 2);
+    assert_round_is_replayed(&mut run, DEVICE_COUNT);
+}
+
+/// Asserts that the state includes the round of cycle 2, which no table has saved.
+#[track_caller]
+fn assert_round_is_replayed(run: &mut Run, device_count: usize) {
+    run.deferred_cycle = Some(2);
     run.run_until(8, 50.0);
+    assert!(run.bound_cycles.contains(&2));
     assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+    assert_state_continues(run, "direct", 9, device_count);
 }
 
 /// Submits an update, and stops every link from a phase of the allocation of cycle 2 until after the switch is due.
@@ -378,19 +387,16 @@ fn check_switch_during_partition(forges_save: bool) {
             .for_each(|index| assert_eq!(run.simulation.submit_manifest(NodeId(index), 2), Some(Ok(()))));
     }
     run.simulation.keep_values(NodeId(0), 2);
-    run.run_until(8, 50.0);
-    assert_eq!(run.list_binding_reasons(ALLOCATION), [None]);
+    assert_round_is_replayed(&mut run, DEVICE_COUNT);
 }
 
 #[test]
-#[should_panic(expected = "StateLost")]
-fn known_issue_a_rotation_loses_the_state_of_a_round_that_a_partition_interrupts() {
+fn a_rotation_keeps_the_state_of_a_round_that_a_partition_interrupts() {
     check_switch_during_partition(false);
 }
 
 #[test]
-#[should_panic(expected = "StateLost")]
-fn known_issue_a_forged_report_of_the_save_lets_a_switch_overtake_it() {
+fn a_forged_report_of_the_save_loses_no_state() {
     check_switch_during_partition(true);
 }
 
@@ -427,6 +433,7 @@ fn check_epoch_without_region(is_saved: bool) {
     while count_settled_devices(&run, 2, GROUNDWATER) < LARGE_DEVICE_COUNT {
         run.run_until(0, run.simulation.get_time_s() + 0.05);
     }
+    run.deferred_cycle = (!is_saved).then_some(2);
     crash_devices(&mut run, &holders, 4.0 * PERIOD_S);
     let entry = submit_epoch(&mut run, &deployment, &holders);
     run.run_until(5, 30.0);
@@ -441,9 +448,23 @@ fn an_epoch_without_the_sites_of_a_region_continues_the_state_from_its_backup() 
     check_epoch_without_region(true);
 }
 
-/// The backup has the table of the binding round, and no log migration computes the next state from that.
 #[test]
-#[should_panic(expected = "StateLost")]
-fn known_issue_an_epoch_loses_the_state_if_the_sites_of_a_region_fail_before_they_save() {
+fn an_epoch_replays_the_round_of_a_region_whose_sites_fail_before_they_save() {
     check_epoch_without_region(false);
+}
+
+/// The backup has the state after cycle 1. Its inputs stand in for those of cycle 2, which are the same.
+#[test]
+fn an_epoch_continues_the_state_of_a_region_that_fails_before_its_backup() {
+    let deployment = build_grid_district();
+    let mut run = start_district(&deployment);
+    let (_, holders) = list_region_holders(&run);
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Table(..) | Item::TableDelta(..)));
+    run.run_until(2, 30.0);
+    assert_eq!(count_settled_devices(&run, 2, GROUNDWATER), LARGE_DEVICE_COUNT);
+    crash_devices(&mut run, &holders, 4.0 * PERIOD_S);
+    let entry = submit_epoch(&mut run, &deployment, &holders);
+    run.run_until(5, 30.0);
+    run.simulation.keep_values(entry, 2);
+    assert_round_is_replayed(&mut run, LARGE_DEVICE_COUNT);
 }

@@ -1,8 +1,8 @@
 //! Random histories of an operator, with an outage around each step, against a central solver.
 //!
 //! Every settled share, head and balance of a binding round must be the solver's. A refusal must name a remedy, and the
-//! documented remedies must settle every device in the end. Only an epoch that meets an outage may lose the state, which is a
-//! known issue. `NEXMOOR_TEST_SEEDS` selects other seeds.
+//! documented remedies must settle every device in the end. No history may lose the state.
+//! `NEXMOOR_TEST_SEEDS` selects other seeds.
 
 mod solver;
 
@@ -63,9 +63,6 @@ struct History {
     clock_offset_s: f64,
     /// Whether the clocks have been ahead since the state was last set.
     has_been_ahead: bool,
-    /// Whether an agent has accepted an epoch, and whether an outage has begun, since all devices last settled.
-    has_epoch: bool,
-    has_outage: bool,
 }
 
 impl History {
@@ -93,8 +90,6 @@ impl History {
             schedule_start: Duration::ZERO,
             clock_offset_s: 0.0,
             has_been_ahead: false,
-            has_epoch: false,
-            has_outage: false,
         }
     }
 
@@ -153,7 +148,7 @@ impl History {
             self.rounds
                 .record_interruption(&self.find_newest_running_plan().mesh, self.simulation.get_unix_time());
         }
-        (self.fault_end_s, self.has_outage) = (self.fault_end_s.max(now_s + duration_s), true);
+        self.fault_end_s = self.fault_end_s.max(now_s + duration_s);
     }
 
     /// Starts a blackout, or a crash, pause or partition of an arc. Most begin in a binding round or before its save.
@@ -199,11 +194,8 @@ impl History {
             self.backups.push(self.directory.clone());
             if !is_abandoned {
                 let entry = self.select_entry();
-                let running_version = self.simulation.get_manifest_version(entry);
                 self.simulation.submit_plan(entry, &plan, ManifestOptions::default()).unwrap()?;
                 self.print_event(format_args!("submitted at {entry:?}"));
-                let epoch = plan.mesh.get_manifest().lineage.epoch;
-                self.has_epoch |= epoch.is_some_and(|epoch| epoch.first_version > running_version);
                 let starts = plan.mesh.get_policy().segments.iter().map(|segment| segment.start_time);
                 self.schedule_start = starts.fold(self.schedule_start, Duration::max);
             }
@@ -353,14 +345,13 @@ impl History {
             self.run_into_next_cycle(35.0);
             let reasons = self.list_reasons();
             self.print_event(format_args!("reasons: {reasons:?}"));
-            let is_lost = reasons.contains(&Reason::StateLost);
-            assert!(!is_lost || (self.has_epoch && self.has_outage), "the state is lost");
+            assert!(!reasons.contains(&Reason::StateLost), "the state is lost");
             let plan = self.find_newest_running_plan();
             let running =
                 self.backups.iter().find(|backup| Arc::ptr_eq(&backup.plan, &plan)).unwrap().clone();
             if reasons.is_empty() {
                 self.directory = running;
-                (self.has_been_ahead, self.has_epoch, self.has_outage) = (false, false, false);
+                self.has_been_ahead = false;
                 return;
             }
             if reasons.contains(&Reason::UnknownValues) {
@@ -369,7 +360,7 @@ impl History {
             }
             let is_switching = (0..DEVICE_COUNT)
                 .any(|index| self.simulation.get_agent(NodeId(index)).unwrap().get_update_status().is_some());
-            let needs_state = is_lost || (reasons.contains(&Reason::ClockBehindState) && self.has_been_ahead);
+            let needs_state = reasons.contains(&Reason::ClockBehindState) && self.has_been_ahead;
             if !is_switching && self.has_rival_plans() {
                 self.directory = running;
                 self.rotate_key(KeyRole::Operator, false);
@@ -383,13 +374,20 @@ impl History {
                 self.has_been_ahead &= !self.plan_files(None, false);
             }
         }
-        let agent = self.simulation.get_agent(NodeId(0)).unwrap();
-        panic!(
-            "the remedies leave {:?}: {:?}, {:?}",
-            self.list_reasons(),
-            agent.get_update_status(),
-            agent.get_answers()[0]
-        );
+        for node in (0..DEVICE_COUNT).map(NodeId) {
+            let (agent, status) =
+                (self.simulation.get_agent(node).unwrap(), self.simulation.get_status(node).unwrap());
+            let (version, answer) = (self.simulation.get_manifest_version(node), &agent.get_answers()[0]);
+            println!(
+                "{node:?}: version {version}, {:?} in {:?}, {:?}, council {:?}, {:?}",
+                answer.reason,
+                answer.round,
+                agent.get_update_status(),
+                status.configuration.council.members.iter().position(|member| *member == node),
+                agent.find_certified_version()
+            );
+        }
+        panic!("the remedies leave {:?}", self.list_reasons());
     }
 }
 
