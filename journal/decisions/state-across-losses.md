@@ -16,7 +16,7 @@ The hard part is the time between a binding round and its save. It is a few perc
 
 A member writes that state as soon as it has it, in a table without entries, so the stored format is unchanged. An iteration needs the council to conclude, so a member also writes the state that abandoning it would yield.
 
-What is left: no member of some region has computed the state, and the old log never runs again. The state is then lost, since continuing would omit a known round.
+What was left, until [the replay](#replaying-the-unsaved-round): no member of some region has computed the state, and the old log never runs again. The state is then lost, since continuing would omit a known round.
 
 ## A round whose allocation some site lacks
 
@@ -54,3 +54,27 @@ The price is that `set-parameter` and `suspend --replace` for every key confirm 
 
 Council members were my first choice for the backups. But the council may lie within the lost region, and the next region's first site gets every decision anyway.
 No round waits for a backup. That would close the gap after each decision, and would let a second region's failure stop the first one's rounds.
+
+## Replaying the unsaved round
+
+Five losses remained after the above, and all had one shape: the state before a binding round was whole, its inputs were on some disk, and no site had computed the state after it.
+
+| option | result |
+| --- | --- |
+| Skip the round after the confirmation. | Kept only where no council member survives to describe the round. It undercharges a cycle whose valves are known to have opened. |
+| Charge each device its maximum. | Rejected. It is wrong for good, by up to a cycle of the largest demand, and means nothing for a head. |
+| Write the state before any share leaves a site. | Rejected. It puts a durable write on the critical path, and helps neither a lost region nor a round that only some regions have finished. |
+| Replay under the old manifest. | Rejected. It is exact in every case, but the core cannot build stages, and a replaced or wiped deriver lacks that manifest. A timeout would then choose between replay and loss. |
+| **Replay under the new manifest.** | Built. It is a pure function of the plan and the tables, as every derivation is. The council reports about 10 bytes for each parameter and 20 for each region, and only in an epoch or before a save. |
+
+I had rejected "recompute the round in the log migration" because it needs the old manifest. It needs only the old parameters' defaults, which the stored index now has. Devices, fields and parameters already translate by key and name.
+The first run matched the central solver in all five scripted cases. A plan that changes the stages makes the replay an estimate, and nothing on a disk says whether it does, so every replay waits for the confirmation.
+
+The replay omits the stages that a provisional state omits. Its members therefore compute one allocation and no aquifer. With curtailment, the first binding round afterwards allocates no water.
+
+**How far back.** Only the state that the last known round has read may stand in. "Any whole earlier state" would let a site member that was off for a month refill the allotments by a month, behind a confirmation that shows no date. The ledger's values are better then, so that state stays lost.
+
+**A wrong guess.** I took a backup to be at most one decision behind. In fact each decision deleted it before its successor was fetched, so it was often absent altogether. It now stays until that arrives.
+
+**Not fixed.** A suspension alone does not continue a region whose sites are gone and whose backup is outdated. The running log would have to replace a decided table by an older one, which breaks T1 without the operator's word that those devices are stopped. The epoch has that word, and the status names it.
+Nor do later roots finish a round whose own roots are gone, since a ledger verifies each phase by the round's configuration. An epoch replays that round too.

@@ -40,14 +40,16 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             ("A parameter that this stage needs has no value.", "Set it with `nexmoor set-parameter`.")
         }
         Reason::UnknownValues => (
-            "Lost devices may have acknowledged other parameters and suspensions, or bound a later cycle than the stored state includes.",
+            "Lost devices may have acknowledged other parameters and suspensions, or bound a later cycle than the stored state includes. \
+             Or the switch has met an unsaved binding round, and has computed it again.",
             "Check the values in `nexmoor status`, and run `nexmoor update-manifest PLAN --keep-values`, which also \
              continues the state. Or set them with \
              `nexmoor set-parameter` and `nexmoor suspend --replace`, and pass --reset-values for the rest.",
         ),
         Reason::StatePending => (
             "The stage reads the state after the last binding round, which some region has not stored yet.",
-            "Wait for the next round. If this lasts, restore the devices that are absent.",
+            "Wait for the next round. If this lasts, restore the devices that are absent, or plan a new epoch that \
+             declares them lost, which keeps the state.",
         ),
         Reason::StateLost => (
             "The state that this stage reads is lost, as after the loss of every disk that held a region's part, or a failure of the stage.",

@@ -185,6 +185,19 @@ fn find_input_problems(
     }
 }
 
+/// Returns the problem of a device that has dropped a message of `byte_count` bytes for its length.
+pub(crate) fn describe_oversized_message(byte_count: usize) -> Problem {
+    Problem {
+        code: "message_too_long".into(),
+        neighbor: None,
+        explanation: format!(
+            "The device cannot send a message of {byte_count} bytes, so the rounds may stop. Do not suspend any device for this."
+        ),
+        remedy: "Plan again with a lower region_size, fewer stages or a smaller model. If no round is decided, add `--new-epoch`."
+            .into(),
+    }
+}
+
 fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
     if let Some(error) = &status.storage.write_error {
         add_problem(

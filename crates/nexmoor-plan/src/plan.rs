@@ -2,6 +2,7 @@
 
 mod state;
 mod summary_size;
+mod table_size;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -134,6 +135,7 @@ pub fn build_plan(
     }
     let mesh = Arc::new(mesh);
     summary_size::check_summary_size(&mesh, &stages)?;
+    table_size::check_table_sizes(&mesh, &stages)?;
     Ok(Plan {
         stages,
         signed_manifest: Arc::new(sign_manifest(mesh.get_manifest(), &keys.operator_key)?),

@@ -8,6 +8,8 @@ Seed 2026 of the [operator histories](../../decisions/operator-histories.md) had
 
 **Fix.** A migration keeps up to 20 ranges. The next binding round, which knows the present cycle, reduces them.
 
-**Limit.** While the clocks are ahead, a binding round can still fill the gap that holds the true time, if five ranges have no shorter gap for their distance.
+**That fix was not enough.** The seed still failed when it was rerun. Its clocks went 400 days ahead a second time, and that round reduced the ranges. The gap with the true time was 79 cycles long and 288,000 cycles away, so it looked least likely to be needed.
 
-**Test.** `a_migration_keeps_the_cycles_before_those_that_wrong_clocks_have_used`.
+**Second fix.** A gap's distance now counts only the used cycles since, which no step changes. A gap ahead has the distance 0, and no longer outranks every gap behind.
+
+**Tests.** `a_migration_keeps_the_cycles_before_those_that_wrong_clocks_have_used` and `a_round_under_clocks_that_are_far_ahead_keeps_the_gap_of_the_true_time`.

@@ -143,6 +143,7 @@ pub(crate) fn report_status(driver: &Driver) -> StatusReport {
         &DeviceName::from_nodes(mesh, &status.awaited_devices),
         &DeviceName::from_nodes(mesh, &status.members_with_disk_faults),
     );
+    report.problems.extend(status.oversized_message_bytes.map(crate::problems::describe_oversized_message));
     let sensors = driver.agent.list_stuck_sensors().into_iter();
     report
         .problems

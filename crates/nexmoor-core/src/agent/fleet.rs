@@ -306,6 +306,7 @@ impl Agent {
     }
 
     /// Passes on that the earlier logs have saved the stages' state. A decision of the running log shows that too.
+    /// Until then, it passes on which of their council members have switched.
     pub(super) fn update_saved_state_version(&mut self) {
         let manifest = self.get_mesh().get_manifest();
         let has_ended_logs =
@@ -314,11 +315,24 @@ impl Agent {
         let own_version = stored_version.max(if has_ended_logs { manifest.version } else { 0 });
         let version = self.distribution.share_saved_version(own_version);
         self.protocol.runtime.store.modify_state_lazily().device.saved_state_version = version;
+        let manifest = self.get_mesh().get_manifest();
+        let key = manifest.devices[self.get_node().to_index()].get_key_prefix();
+        let mut councils =
+            self.protocol.runtime.get_member_state().earlier_logs.iter().flat_map(|log| &log.index.council);
+        // No device waits for an epoch.
+        let may_be_awaited = manifest.workflow.has_state()
+            && !manifest.starts_epoch()
+            && councils.any(|(_, other)| *other == key);
+        self.distribution.share_departures(may_be_awaited.then_some(key));
     }
 
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
-        let is_saving = self.distribution.get_state_handover().is_some() && {
+        let has_quorum = || {
+            let council = &self.protocol.runtime.get_configuration().council;
+            !self.distribution.departures.has_ended_council(self.get_mesh(), council)
+        };
+        let is_saving = self.distribution.get_state_handover().is_some() && has_quorum() && {
             let (proposal, outcome) = (
                 self.protocol.runtime.get_latest_proposal(),
                 self.protocol.participant.outcomes.get_latest(),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::ManifestSummary;
 use crate::crypto::{Digest, decode_value, encode_value};
 use crate::link::{Priority, SlotKey};
-use crate::manifest::ManifestHeader;
+use crate::manifest::{KeyPrefix, ManifestHeader};
 
 /// The first byte of a transfer message, which no manifest's tag starts with.
 const TRANSFER_TAG: u8 = 0;
@@ -28,10 +28,12 @@ pub enum TransferMessage {
     Conflict { version: u32, summary: ManifestSummary },
     /// From one new device to another: a device of an earlier manifest has switched to `version`.
     Adoption { version: u32 },
-    /// The logs of the manifests before `version` have saved the stages' state, and bind no further cycle.
+    /// The logs of the manifests before `version` have saved the stages' state or never will, and bind no further cycle.
     StateSaved { version: u32 },
     /// Some device still downloads `version`. Each higher `serial` postpones the switch.
     Postponement { version: u32, serial: u8 },
+    /// Members of an earlier council that have switched without [`Self::StateSaved`], each with the version that it runs.
+    Departures(Vec<(KeyPrefix, u32)>),
 }
 
 impl TransferMessage {
@@ -55,6 +57,7 @@ impl TransferMessage {
             Self::Adoption { .. } => ((5, 0), Priority::Normal),
             Self::StateSaved { .. } => ((6, 0), Priority::Normal),
             Self::Postponement { .. } => ((7, 0), Priority::Urgent),
+            Self::Departures(_) => ((8, 0), Priority::Normal),
         };
         (Digest::compute::<(u8, u8)>("transfer slot", &key).to_short(), priority)
     }

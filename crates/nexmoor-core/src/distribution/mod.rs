@@ -5,6 +5,7 @@
 //! did, needs no wall clock, and cannot be brought forward by one neighbor. A slow transfer extends that delay by a
 //! [`Postponement`].
 
+mod departures;
 mod download;
 mod handover;
 mod message;
@@ -18,6 +19,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 
+use self::departures::Departures;
 use self::download::{Download, WINDOW_SIZE};
 pub(crate) use self::handover::{StateHandover, can_follow_council, has_new_neighbor};
 pub use self::message::TransferMessage;
@@ -26,7 +28,7 @@ pub use self::readiness::{Readiness, ReadinessError};
 pub use self::summary::ManifestSummary;
 use crate::crypto::Verifier;
 use crate::link::Links;
-use crate::manifest::{DescentError, MAX_CHUNK_BYTES, ManifestHeader, SignedManifest};
+use crate::manifest::{DescentError, KeyPrefix, MAX_CHUNK_BYTES, ManifestHeader, SignedManifest};
 use crate::time::Duration;
 use crate::timing::Timing;
 use crate::{Instant, Mesh};
@@ -150,6 +152,7 @@ pub(crate) struct Distribution {
     is_adopted: bool,
     /// The highest [`TransferMessage::StateSaved`] that this device knows.
     saved_state_version: u32,
+    pub departures: Departures,
     update: Option<Update>,
     peers: Vec<Peer>,
     next_report: Instant,
@@ -167,6 +170,7 @@ impl Distribution {
             summary: None,
             is_adopted: false,
             saved_state_version: 0,
+            departures: Departures::default(),
             update: None,
             peers: vec![Peer::default(); config.mesh.get_peers(config.node).len()],
             next_report: Instant(0),
@@ -240,6 +244,7 @@ impl Distribution {
         if let Some(Update { phase: Phase::Downloading(download), .. }) = &mut self.update {
             download.expire_requests(peer);
         }
+        self.departures.is_unsent = true;
         if self.get_newest_header().version > 1 {
             self.outbox.push((peer, TransferMessage::Offer(self.get_newest_header())));
             self.send_progress(peer);
@@ -281,6 +286,17 @@ impl Distribution {
         }
         self.saved_state_version = version;
         version
+    }
+
+    /// Floods the known departures, with that of this device if it has a `departed_key`.
+    pub fn share_departures(&mut self, departed_key: Option<KeyPrefix>) {
+        let own = departed_key.map(|key| (key, self.running.get_header().version));
+        self.departures.insert_members(own, self.saved_state_version);
+        if let Some(members) = self.departures.poll_members() {
+            self.outbox.extend(
+                (0..self.peers.len()).map(|peer| (peer, TransferMessage::Departures(members.clone()))),
+            );
+        }
     }
 
     /// Returns whether the newest manifest starts without the running council.
@@ -377,6 +393,10 @@ impl Distribution {
             TransferMessage::StateSaved { version } => {
                 let peer = &mut self.peers[peer];
                 peer.saved_state_version = peer.saved_state_version.max(version);
+            }
+            TransferMessage::Departures(members) => {
+                let members = members.into_iter().filter(|(_, version)| *version <= newest.version);
+                self.departures.insert_members(members, self.saved_state_version);
             }
             TransferMessage::Postponement { version, serial } if version == newest.version => {
                 self.postpone_switch(now, serial, Some(peer));

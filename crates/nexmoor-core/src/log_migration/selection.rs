@@ -157,22 +157,19 @@ impl<'a> ReportSet<'a> {
             .collect()
     }
 
-    /// Returns the neighbors of the planned members of each region's sites, if the first council and those members have all
-    /// reported empty disks in an epoch. Only the region's other devices can then name the members that have replaced them.
+    /// Returns the neighbors of the planned members of each region's sites, if the first council has reported empty disks in an
+    /// epoch. The disks of those members may be empty or outdated, and only other devices then name their replacements.
     fn list_site_neighbors(&self) -> Vec<NodeId> {
         let Configuration { council, regions, .. } = &**self.mesh.get_first_configuration();
-        let are_disks_empty = |members: &[NodeId]| {
-            let members = members.iter().copied().collect();
-            self.has_all_reports(&members)
-                && self
-                    .list_reports(&members)
-                    .all(|report| report.next_round == Round(0) && report.complete_from.is_none())
-        };
-        if !(self.starts_epoch() && are_disks_empty(&council.members)) {
+        let council = council.members.iter().copied().collect();
+        let is_empty = |report: &Report| report.next_round == Round(0) && report.complete_from.is_none();
+        if !(self.starts_epoch()
+            && self.has_all_reports(&council)
+            && self.list_reports(&council).all(is_empty))
+        {
             return Vec::new();
         }
-        let members =
-            regions.iter().map(Sites::list_members).filter(|members| are_disks_empty(members)).flatten();
+        let members = regions.iter().flat_map(Sites::list_members);
         members.flat_map(|member| self.mesh.get_neighbors(member)).map(|neighbor| neighbor.node).collect()
     }
 

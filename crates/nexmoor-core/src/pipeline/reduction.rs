@@ -46,16 +46,16 @@ pub(super) fn reduce_tree(
             .collect::<Result<_, _>>()?;
         algorithm.reduce_zone(context, query, zone, &children.iter().map(Some).collect::<Vec<_>>())
     });
-    // Without an iteration, each member computes a cell's detail by itself, so it need not fit a message.
-    let is_local = context.mesh.get_policy().has_timed_state()
-        && query.iteration.is_none()
-        && context.mesh.get_zone(zone).children.is_empty()
-        && context.mesh.find_region_index(zone).is_none();
-    let is_valid_detail = |detail: &Payload| {
-        detail.is_valid() || (is_local && detail.reals.iter().all(|real| real.is_finite()))
+    // Without an iteration, each member computes these values by itself, so they need not fit a message.
+    let is_local = query.iteration.is_none() && context.is_reduced_locally(zone);
+    let is_cell = context.mesh.get_zone(zone).children.is_empty();
+    let is_valid_payload = |payload: &Payload, is_local: bool| {
+        payload.is_valid() || (is_local && payload.reals.iter().all(|real| real.is_finite()))
     };
-    let is_valid =
-        |reduction: &Reduction| reduction.upward.is_valid() && reduction.detail.iter().all(is_valid_detail);
+    let is_valid = |reduction: &Reduction| {
+        is_valid_payload(&reduction.upward, is_local)
+            && reduction.detail.iter().all(|detail| is_valid_payload(detail, is_local && is_cell))
+    };
     let Reduction { upward, detail } = sanitize_result(reduction, is_valid)?;
     details.extend(detail.map(|detail| (zone, Arc::new(detail))));
     Ok(upward)

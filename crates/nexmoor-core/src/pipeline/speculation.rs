@@ -15,7 +15,7 @@ use crate::stage::{
     Conclusion, Member, Operand, Payload, Resolution, SpeculatedTerms, StageError, Step, Verdict,
     sanitize_result,
 };
-use crate::table::merge_surveys;
+use crate::table::{limit_survey_bytes, merge_surveys};
 use crate::wire::{Guess, RegionSpeculation, RoundHeader, RoundSpeculation, StageState, Surveys};
 use crate::{NodeId, ZoneId};
 
@@ -40,7 +40,7 @@ pub(super) fn finish_regions(
             Payload::is_valid,
         ))
     };
-    let surveys = Vec::from_iter((0..environment.stages.len()).map(finish_survey));
+    let surveys = limit_survey_bytes((0..environment.stages.len()).map(finish_survey));
     let stage_indexes = Vec::from_iter(0..environment.stages.len());
     if !header.membership.has_result()
         || stage_indexes.iter().all(|index| find_speculation(environment, *index).is_none())

@@ -24,6 +24,12 @@ pub struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
+    /// Returns whether a phase without an iteration reduces `zone` and its parent at one device, so that the zone's upward value
+    /// may exceed [`Payload::MAX_BYTES`](super::Payload::MAX_BYTES). Only that of a region is sent.
+    pub fn is_reduced_locally(&self, zone: crate::ZoneId) -> bool {
+        self.mesh.get_policy().has_timed_state() && self.mesh.find_region_index(zone).is_none()
+    }
+
     /// Returns the context of a pre-aggregation, which precedes the round's facts.
     pub fn for_survey(mesh: &'a Mesh) -> Self {
         Self {

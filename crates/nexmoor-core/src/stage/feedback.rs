@@ -111,6 +111,11 @@ pub trait Stateful: Send + Sync {
     /// Returns the elements that `node` holds.
     fn list_elements(&self, mesh: &Mesh, node: NodeId) -> Vec<StateElement>;
 
+    /// Returns how many of those can be other than their initial values. The planner bounds a table's size by it.
+    fn count_changing_elements(&self, mesh: &Mesh, node: NodeId) -> usize {
+        self.list_elements(mesh, node).len()
+    }
+
     /// Returns whether several devices may hold one key, and only the sum of their elements has a meaning. A region
     /// then stores that sum at one of its devices, and a new manifest keeps it, whichever devices it retires.
     fn is_additive(&self) -> bool {

@@ -31,10 +31,12 @@ pub(super) fn list_backup_members(mesh: &Mesh, configuration: &Configuration, re
         .collect()
 }
 
-/// Returns the regions of which `node` keeps a backup in `configuration`.
-pub(crate) fn list_backup_regions(mesh: &Mesh, configuration: &Configuration, node: NodeId) -> Vec<ZoneId> {
-    let regions = mesh.get_regions().iter().copied();
-    regions.filter(|region| list_backup_members(mesh, configuration, *region).contains(&node)).collect()
+impl Configuration {
+    /// Returns the regions of which `node` keeps a backup.
+    pub fn list_backup_regions(&self, mesh: &Mesh, node: NodeId) -> Vec<ZoneId> {
+        let regions = mesh.get_regions().iter().copied();
+        regions.filter(|region| list_backup_members(mesh, self, *region).contains(&node)).collect()
+    }
 }
 
 /// The regions of which this device keeps a backup.
@@ -47,7 +49,8 @@ impl Backups {
         let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
         let take_backup =
             |region: ZoneId| (region, self.0.remove(&region).unwrap_or_else(|| TableSync::new(mesh, region)));
-        self.0 = list_backup_regions(mesh, &configuration, runtime.environment.node)
+        self.0 = configuration
+            .list_backup_regions(mesh, runtime.environment.node)
             .into_iter()
             .map(take_backup)
             .collect();

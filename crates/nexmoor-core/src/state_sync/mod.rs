@@ -18,7 +18,7 @@ use crate::runtime::Runtime;
 use crate::transport::Audience;
 use crate::wire::{Dependency, Item};
 
-pub(crate) use self::backups::{Backups, list_backup_regions};
+pub(crate) use self::backups::Backups;
 pub(crate) use self::decisions::DecisionSync;
 pub(crate) use self::dependencies::{DependencyState, DependencySync};
 pub(crate) use self::server::{FetchServer, Holdings};

@@ -25,7 +25,7 @@ pub use self::dating::BatchClock;
 pub use self::entry::{Entry, EntryInput};
 pub use self::store::TableStore;
 pub(crate) use self::summary::{
-    classify_devices, compute_summary, get_counted_values, merge_surveys, reduce_inputs,
+    classify_devices, compute_summary, get_counted_values, limit_survey_bytes, merge_surveys, reduce_inputs,
 };
 
 /// One entry for each device of a region, in the order of [`Mesh::get_zone_nodes`].

@@ -32,7 +32,7 @@ impl TableStore {
 
     /// The bytes of all tables beyond which a region gets no second one for a round. It leaves a quarter of the stored state's
     /// 1 MiB to the votes, without which no decision would drop a table.
-    const MAX_BYTES: usize = 768 << 10;
+    pub const MAX_BYTES: usize = 768 << 10;
 
     /// Returns the table with `digest`.
     pub fn find_table(&self, digest: Digest) -> Option<&Arc<Table>> {

@@ -1,5 +1,6 @@
 //! Computes a region's summary from its table. It is a pure function, so every signer gets the same bits.
 
+use alloc::format;
 use alloc::vec::Vec;
 
 use crate::crypto::{Digest, encode_value};
@@ -10,9 +11,10 @@ use crate::speculation::speculate_region;
 use crate::stage::{Context, Member, Payload, StageError, sanitize_result};
 use crate::table::{Entry, Table};
 use crate::wire::{
-    BatchHeader, Guess, InputClock, Membership, NodeSet, RegionSpeculation, Summary, SummaryQuery, Surveys,
+    BatchHeader, Guess, InputClock, MAX_CONTENT_BYTES, Membership, NodeSet, RegionSpeculation, Summary,
+    SummaryQuery, Surveys,
 };
-use crate::{Mesh, NodeId, ZoneId};
+use crate::{Mesh, NodeId, Reason, ZoneId};
 
 /// Returns the values of `node` that a round counts, given who is excluded and suspended and the time of the read with the round's clock.
 pub(crate) fn get_counted_values<'a>(
@@ -51,6 +53,24 @@ pub(crate) fn merge_surveys(
     Some(sanitize_result(terms.and_then(merge), Payload::is_valid))
 }
 
+/// Fails each stage whose pre-aggregation would not fit into an item beside the earlier ones. The planner refuses a workflow
+/// in which it can foresee that, but a term's size may depend on the inputs.
+pub(crate) fn limit_survey_bytes(
+    surveys: impl Iterator<Item = Option<Result<Payload, StageError>>>,
+) -> Surveys {
+    let mut free_bytes = MAX_CONTENT_BYTES;
+    let mut reserve_bytes = |payload: Payload| {
+        free_bytes = free_bytes.checked_sub(payload.get_byte_count()).ok_or_else(|| {
+            let message = format!(
+                "the terms of this stage and the earlier ones exceed {MAX_CONTENT_BYTES} bytes; use fewer such stages"
+            );
+            StageError::new(Reason::ProcessorError, message)
+        })?;
+        Ok(payload)
+    };
+    surveys.map(|survey| Some(survey?.and_then(&mut reserve_bytes))).collect()
+}
+
 /// Returns the pre-aggregations and the speculated reductions of `members`, which are all devices of `region`.
 pub(crate) fn reduce_inputs(
     environment: &Environment,
@@ -69,7 +89,7 @@ pub(crate) fn reduce_inputs(
             members.iter().filter(|member| member.input.is_some() || survey.maps_all_devices());
         merge_surveys(environment, index, contributors.map(|member| survey.map(&context, member)))
     };
-    ((0..environment.stages.len()).map(compute_survey).collect(), speculation)
+    (limit_survey_bytes((0..environment.stages.len()).map(compute_survey)), speculation)
 }
 
 /// Returns the excluded, missing and absent devices of `region`.
@@ -157,5 +177,19 @@ pub(crate) fn compute_summary(
         surveys,
         speculation,
         membership,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_stages_whose_terms_exceed_an_item_fail() {
+        let lengths = [16_000; 17].into_iter().chain([100]);
+        let terms =
+            lengths.map(|length| Some(Ok(Payload { reals: Vec::new(), bytes: alloc::vec![0; length] })));
+        let reasons = limit_survey_bytes(terms).into_iter().map(|survey| Some(survey?.err()?.reason));
+        assert!(reasons.eq([None; 15].into_iter().chain([Some(Reason::ProcessorError); 2]).chain([None])));
     }
 }

@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use nexmoor_core::stage::{Algorithm, Context, Member};
+use nexmoor_core::wire::MAX_CONTENT_BYTES;
 use nexmoor_core::{Mesh, NodeId};
 
 use crate::PlanError;
 
-/// The most bytes of all pre-aggregations together. An item has at most 256,000, with its certificate and membership.
-const MAX_SURVEY_BYTES: usize = 250_000;
 /// The largest distance of a sample from the value within a field's limits that is closest to 0.
 const SAMPLE_RANGE: f64 = 1e6;
 
 /// Returns an input of `node` whose fields are spread over their limits, and use all digits.
-fn create_sample_input(mesh: &Mesh, node: NodeId) -> Vec<f64> {
+pub(super) fn create_sample_input(mesh: &Mesh, node: NodeId) -> Vec<f64> {
     let mut generator = blake3::Hasher::new().update(&node.0.to_le_bytes()).finalize_xof();
     let fields = mesh.get_manifest().workflow.inputs.iter();
     Vec::from_iter(fields.map(|field| {
@@ -46,9 +45,9 @@ pub(super) fn check_summary_size(mesh: &Mesh, stages: &[Arc<dyn Algorithm>]) -> 
     let inputs = Vec::from_iter(nodes.iter().map(|node| (*node, create_sample_input(mesh, *node))));
     let byte_count: usize =
         stages.iter().filter_map(|stage| measure_survey_bytes(mesh, &**stage, &inputs)).sum();
-    if byte_count > MAX_SURVEY_BYTES {
+    if byte_count > MAX_CONTENT_BYTES {
         return Err(PlanError::new(format!(
-            "the stages without an upstream stage aggregate {byte_count} bytes together; the limit is {MAX_SURVEY_BYTES}. \
+            "the stages without an upstream stage aggregate {byte_count} bytes together; the limit is {MAX_CONTENT_BYTES}. \
              Use fewer such stages, or shorter inputs"
         )));
     }

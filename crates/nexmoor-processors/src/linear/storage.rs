@@ -312,6 +312,12 @@ impl Stateful for System {
         values.chain(deferred.chain(excesses).map(|key| StateElement { key, initial: 0.0 })).collect()
     }
 
+    fn count_changing_elements(&self, _: &Mesh, node: NodeId) -> usize {
+        let pumped_rows =
+            self.get_device_rows(node).iter().filter(|row| self.get_row_role(**row).share != 0.0);
+        self.list_state_rows(node).count() + pumped_rows.count()
+    }
+
     fn compute_elements(
         &self,
         context: &Context<'_>,

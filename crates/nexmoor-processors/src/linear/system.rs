@@ -157,7 +157,7 @@ impl System {
         self.row_roles.is_some()
     }
 
-    fn get_row_role(&self, row: u32) -> RowRole {
+    pub fn get_row_role(&self, row: u32) -> RowRole {
         let default = RowRole { share: 1.0, is_answer: true, ..RowRole::default() };
         self.row_roles.as_ref().map_or(default, |roles| roles[row as usize])
     }

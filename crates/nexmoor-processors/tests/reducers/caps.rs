@@ -130,6 +130,19 @@ fn breakpoints_that_exceed_a_payload_cost_only_sweeps() {
 }
 
 #[test]
+fn a_large_zone_may_have_devices_of_all_255_groups() {
+    let mut generator = create_generator(3);
+    let inputs = Distribution::Valley.sample_inputs(&mut generator, 8000);
+    // The first quarter of the mesh has every group.
+    let groups = (0..255).map(|group| Vec::from_iter(7 * group..7 * group + 7));
+    let district = District { groups: [Vec::from_iter(0..8000)].into_iter().chain(groups).collect() };
+    let caps = district.sample_caps(&inputs, || generator.random_range(0.2..0.9));
+    for cost in [QUADRATIC, FAIRNESS] {
+        assert!(check_district(&district, &inputs, &caps, cost).1 < 1e-6);
+    }
+}
+
+#[test]
 fn an_infeasible_cap_names_its_parameter_and_a_device_of_its_group() {
     let district = District { groups: vec![(0..40).collect(), (0..30).collect(), (5..25).collect()] };
     let mut inputs = vec![Some(vec![0.25, 1.0, 0.1, 900.0]); 40];

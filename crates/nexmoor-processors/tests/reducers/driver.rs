@@ -43,7 +43,6 @@ fn add_zone(zones: &mut Vec<Zone>, nodes: &[NodeId]) -> ZoneId {
 }
 
 fn record_payload(bytes: &mut SweepBytes, depth: usize, payload: &Payload) {
-    assert!(payload.is_valid(), "invalid payload {payload:?}");
     bytes.resize(bytes.len().max(depth + 1), 0);
     bytes[depth] = bytes[depth].max(payload.get_byte_count());
 }
@@ -179,9 +178,12 @@ impl Driver {
             .map(|child| self.reduce_tree(*child, bytes, reduce_zone));
         let children = children.collect::<Result<Vec<_>, _>>()?;
         let payload = reduce_zone(zone, &children.iter().map(Option::as_ref).collect::<Vec<_>>())?;
-        payload
-            .iter()
-            .for_each(|payload| record_payload(bytes, self.mesh.get_path_to_root(zone).count() - 1, payload));
+        if let Some(payload) = &payload {
+            let is_local = Context::for_survey(&self.mesh).is_reduced_locally(zone);
+            let is_finite = payload.reals.iter().all(|real| real.is_finite());
+            assert!(payload.is_valid() || (is_local && is_finite), "invalid payload {payload:?}");
+            record_payload(bytes, self.mesh.get_path_to_root(zone).count() - 1, payload);
+        }
         Ok(payload)
     }
 }

@@ -269,9 +269,17 @@ fn a_recovery_counts_every_cycle_since_its_plan_as_used() {
     );
 }
 
-/// With `is_immediate`, the empty disks switch before they have fetched any decision or table. With `is_site_wiped`, the
-/// replaced members lose their disks too.
-fn check_moved_site(is_immediate: bool, is_site_wiped: bool) {
+/// What the replaced members of a site have at the epoch.
+#[derive(Clone, Copy, PartialEq)]
+enum ReplacedDisks {
+    Intact,
+    Empty,
+    /// The state from before their replacement.
+    Outdated,
+}
+
+/// With `is_immediate`, the empty disks switch before they have fetched any decision or table.
+fn check_moved_site(is_immediate: bool, replaced_disks: ReplacedDisks) {
     let scenario = create_ring(60).add_readings(0, |_| vec![1.0]);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 12), scenario.deployment);
     wait_for_value(&mut simulation, 1, 1.0, 60.0);
@@ -281,6 +289,8 @@ fn check_moved_site(is_immediate: bool, is_site_wiped: bool) {
     let site = planned.regions[0].0.iter().min_by_key(count_council_members).unwrap();
     let suspended = Vec::from_iter(site.members.iter().filter(|node| !planned.council.contains(**node)));
     let names = suspended.iter().map(|member| member.0.to_string()).collect();
+    let old_states =
+        Vec::from_iter(suspended.iter().map(|member| simulation.get_stored_state(**member).map(Vec::from)));
     simulation.submit_suspension(NodeId(0), names).unwrap();
     simulation.run_for(150.0);
     let members = simulation.get_status(NodeId(0)).unwrap().configuration.regions[0].list_members();
@@ -289,13 +299,18 @@ fn check_moved_site(is_immediate: bool, is_site_wiped: bool) {
     acknowledge_input(&mut simulation, device, 8.0);
     simulation.run_for(5.0);
 
-    for node in (0..60)
-        .map(NodeId)
-        .filter(|node| planned.has_member(*node) && (is_site_wiped || !suspended.contains(&node)))
-    {
+    for node in (0..60).map(NodeId).filter(|node| {
+        planned.has_member(*node) && (replaced_disks != ReplacedDisks::Intact || !suspended.contains(&node))
+    }) {
         add_fault(&mut simulation, FaultKind::WipeDisk, node.0, 1.0);
     }
-    simulation.run_for(1.1);
+    simulation.run_for(0.5);
+    for (member, state) in
+        suspended.iter().zip(old_states).filter(|_| replaced_disks == ReplacedDisks::Outdated)
+    {
+        simulation.install_state(**member, state);
+    }
+    simulation.run_for(0.6);
     deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
     simulation.plan_update(&deployment, &[]).unwrap();
     if is_immediate {
@@ -317,17 +332,22 @@ fn check_moved_site(is_immediate: bool, is_site_wiped: bool) {
 
 #[test]
 fn an_epoch_asks_a_moved_site_that_no_council_member_names() {
-    check_moved_site(true, false);
+    check_moved_site(true, ReplacedDisks::Intact);
 }
 
 #[test]
 fn an_epoch_asks_a_moved_site_that_no_planned_member_names() {
-    check_moved_site(true, true);
+    check_moved_site(true, ReplacedDisks::Empty);
+}
+
+#[test]
+fn an_epoch_asks_a_moved_site_whose_predecessors_have_outdated_disks() {
+    check_moved_site(true, ReplacedDisks::Outdated);
 }
 
 #[test]
 fn outdated_tables_do_not_refute_the_input_that_a_moved_site_holds() {
-    check_moved_site(false, false);
+    check_moved_site(false, ReplacedDisks::Intact);
 }
 
 #[test]

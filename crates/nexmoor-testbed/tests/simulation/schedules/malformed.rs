@@ -5,12 +5,14 @@ use std::sync::{Arc, Mutex};
 use nexmoor_core::crypto::{Digest, encode_value};
 use nexmoor_core::link::MAX_MESSAGE_BYTES;
 use nexmoor_core::table::Table;
-use nexmoor_core::wire::{Input, Item, Reading, Record, RecordVersion};
+use nexmoor_core::wire::{Envelope, Input, Item, MAX_ITEM_BYTES, Message, Reading, Record, RecordVersion};
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
 use super::{
-    SETTLE_S, acknowledge_input, create_scenario, inject_fault, run_fresh_round, start_settled_mesh,
+    SETTLE_S, acknowledge_input, create_scenario, edit_messages, inject_fault, run_fresh_round,
+    start_settled_mesh,
 };
 
 #[test]
@@ -36,6 +38,23 @@ fn a_record_that_fills_a_message_stops_no_round() {
     }
     acknowledge_input(&mut simulation, members[4], 5.0);
     assert_eq!(run_fresh_round(&mut simulation, members[4]), 11.0);
+}
+
+#[test]
+fn the_status_reports_a_message_that_is_too_long_to_send() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let get_byte_count =
+        |simulation: &Simulation| simulation.get_status(members[6]).unwrap().oversized_message_bytes;
+    assert_eq!(get_byte_count(&simulation), None);
+    edit_messages(&mut simulation, [members[6]], |message| {
+        if let Message::Routed(Envelope { item: item @ Item::Record { .. }, trail, .. }) = message
+            && trail.is_empty()
+        {
+            *item = Item::Table(Digest::default(), vec![0; MAX_ITEM_BYTES]);
+        }
+        true
+    });
+    assert!(simulation.wait_until(400.0, |simulation| get_byte_count(simulation) > Some(MAX_ITEM_BYTES)));
 }
 
 /// The checksum is valid, but the tables have one entry too few for their region.

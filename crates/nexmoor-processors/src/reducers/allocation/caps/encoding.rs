@@ -128,14 +128,16 @@ impl ZoneCurves {
         (headers, encode_deltas(coded_hinges)).to_payload()
     }
 
-    /// Returns the payload with the smallest clusters that fit. `is_rounded` allows the grid.
-    pub(super) fn build_payload(&self, is_rounded: bool) -> Result<Payload, StageError> {
+    /// Returns the payload with the smallest clusters that fit. `is_rounded` allows the grid. If none fits, a payload
+    /// that `is_local` has no clusters.
+    pub(super) fn build_payload(&self, is_rounded: bool, is_local: bool) -> Result<Payload, StageError> {
         let max_hinge_count = self.0.values().map(|curve| curve.hinges.len()).max().unwrap_or(0);
         let cluster_sizes = (0..=max_hinge_count.next_power_of_two().ilog2()).map(|exponent| 1 << exponent);
         let mut payloads = cluster_sizes.map(|size| self.encode_curves(is_rounded && size == 1, size));
-        payloads.find(|payload| payload.get_byte_count() <= Payload::MAX_BYTES).ok_or_else(|| {
+        let payload = payloads.find(|payload| payload.get_byte_count() <= Payload::MAX_BYTES);
+        payload.or_else(|| is_local.then(|| self.encode_curves(is_rounded, 1))).ok_or_else(|| {
             let message = format!(
-                "one zone has devices of {} capped groups, whose totals exceed {} bytes; use fewer caps",
+                "one region has devices of {} capped groups, whose totals exceed {} bytes; lower region_size",
                 self.0.len(),
                 Payload::MAX_BYTES
             );

@@ -163,7 +163,10 @@ impl CappedAllocation {
         curves: ZoneCurves,
     ) -> Result<Reduction, StageError> {
         if zone != ZoneId::ROOT {
-            return Ok(Reduction { upward: curves.build_payload(table.is_none())?, detail: None });
+            return Ok(Reduction {
+                upward: curves.build_payload(table.is_none(), context.is_reduced_locally(zone))?,
+                detail: None,
+            });
         }
         let step = self.solve_mesh(context, table, curves)?;
         let is_done = matches!(step, Step::Done(_));

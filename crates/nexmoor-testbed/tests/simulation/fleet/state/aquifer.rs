@@ -1,16 +1,20 @@
 //! The three rules of stored state, under faults and across manifests.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use nexmoor_core::manifest::Setting;
+use nexmoor_core::manifest::{Setting, SparseMatrix};
 use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_plan::{Deployment, NewEpoch};
+use nexmoor_plan::{Deployment, NewEpoch, StageBuilder, WorkflowBuilder};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 
 use super::super::{add_fault, add_link, add_partition, submit_update};
-use super::{ALLOCATION, GROUNDWATER, PERIOD_S, ROW_COUNT, Run, create_scenario, get_demand};
+use super::{
+    ALLOCATION, COUPLING, GROUNDWATER, INITIAL_HEAD, LEAKAGE, PERIOD_S, ROW_COUNT, Run, STORAGE, build_ring,
+    create_scenario, get_demand,
+};
 use crate::schedules::drop_items;
 use crate::support::get_seeds;
 
@@ -257,17 +261,56 @@ fn a_manifest_that_is_submitted_during_an_outage_does_not_lose_the_state() {
 
 #[test]
 fn an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state() {
-    let scenario = create_scenario("direct");
-    let mut run = start_update_before_binding_round(&scenario);
-    while run.list_binding_reasons(GROUNDWATER) != [None] {
-        run.run_until(0, run.simulation.get_time_s() + 0.05);
+    // Six council members fail. With empty disks they switch at once, which ends the wait too, and the next log lacks them.
+    for (kind, duration_s, expected_version) in
+        [(FaultKind::WipeDisk, 1.0, 2), (FaultKind::Crash, 5.0 * PERIOD_S, 1)]
+    {
+        let scenario = create_scenario("direct");
+        let mut run = start_update_before_binding_round(&scenario);
+        while run.list_binding_reasons(GROUNDWATER) != [None] {
+            run.run_until(0, run.simulation.get_time_s() + 0.05);
+        }
+        (0..7).for_each(|device| add_fault(&mut run.simulation, kind.clone(), device, duration_s));
+        run.run_until(5, 0.0);
+        assert_eq!(run.simulation.get_manifest_version(NodeId(20)), expected_version);
+        let lost = (0..7).filter(|_| expected_version == 1).map(|device| device.to_string()).collect();
+        let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost });
+        submit_update(&mut run.simulation, &Deployment { new_epoch, ..scenario.deployment }, 20);
+        run.run_until(9, 50.0);
+        assert_eq!(run.check_answers(0)[&9], ROW_COUNT);
     }
-    // Every device returns, and six council members have empty disks.
-    (0..7).for_each(|device| add_fault(&mut run.simulation, FaultKind::WipeDisk, device, 1.0));
-    run.run_until(5, 0.0);
-    assert_eq!(run.simulation.get_manifest_version(NodeId(20)), 1);
-    let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost: Vec::new() });
-    submit_update(&mut run.simulation, &Deployment { new_epoch, ..scenario.deployment }, 20);
-    run.run_until(9, 50.0);
-    assert_eq!(run.check_answers(0)[&9], ROW_COUNT);
+}
+
+/// Returns the planner's error for a ring of 60 devices with a transient aquifer of `row_count` rows.
+fn find_size_error(row_count: u32, region_size: u32) -> Option<String> {
+    let couplings = (1..row_count).flat_map(|row| [(row, row - 1, -COUPLING), (row - 1, row, -COUPLING)]);
+    let entries = (0..row_count).map(|row| (row, row, 2.0 * COUPLING + LEAKAGE)).chain(couplings);
+    let matrix = SparseMatrix::from_entries(row_count as usize, entries.collect());
+    let groundwater = StageBuilder::new("groundwater", "linear_solve")
+        .set_setting("matrix", Setting::Matrix(Arc::new(matrix)))
+        .set_setting("constant", Setting::Vector(vec![LEAKAGE * INITIAL_HEAD; row_count as usize].into()))
+        .set_setting(
+            "row_devices",
+            Setting::Vector((0..row_count).map(|row| f64::from(row * 60 / row_count)).collect()),
+        )
+        .set_number("storage", STORAGE)
+        .set_number("initial", INITIAL_HEAD)
+        .set_text("method", "direct");
+    let mut deployment = build_ring(WorkflowBuilder::default().add_stage(groundwater).build().unwrap(), 60);
+    (deployment.workflow.policy.region_size, deployment.layout.cell_size) = (region_size, 2);
+    let plan = nexmoor_plan::build_plan(
+        &deployment,
+        &nexmoor_processors::build_registry(),
+        nexmoor_plan::KeySource::Seeded(1),
+    );
+    plan.err().map(|error| error.to_string())
+}
+
+#[test]
+fn the_planner_refuses_a_state_that_exceeds_an_item_or_a_disk() {
+    assert_eq!(find_size_error(6000, 60), None);
+    let error = find_size_error(24_000, 60).unwrap();
+    assert!(error.contains("the limit is 250000. Lower region_size"), "{error}");
+    let error = find_size_error(24_000, 16).unwrap();
+    assert!(error.contains("regions; the limit is 786432"), "{error}");
 }

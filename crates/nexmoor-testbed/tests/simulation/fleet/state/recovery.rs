@@ -317,6 +317,25 @@ fn a_device_that_was_off_at_the_submission_does_not_end_the_wait_for_the_state()
     assert_eq!(run.simulation.get_manifest_version(late), 2);
 }
 
+/// The operator hands the plan to half the council during an outage, so those members do not wait for the save.
+#[test]
+fn a_council_that_half_its_members_have_left_ends_the_wait_for_the_state() {
+    let deployment = build_dense_district(24, "direct");
+    let mut run = start_district(&deployment);
+    let council = run.simulation.get_mesh().get_first_configuration().council.members.clone();
+    let sides = (0..24).map(|index| vec![NodeId(index)]).collect();
+    let (kind, now_s) = (FaultKind::Partition { sides, one_way: false }, run.simulation.get_time_s());
+    run.simulation.inject_fault(&Fault::new(kind, [], now_s, now_s + 4.0 * PERIOD_S)).unwrap();
+    run.run_until(4, 30.0);
+    let version = submit_update(&mut run.simulation, &deployment, council[0].0);
+    for member in &council[1..8] {
+        assert_eq!(run.simulation.submit_manifest(*member, version), Some(Ok(())));
+    }
+    run.run_until(5, 45.0);
+    assert_eq!([7, 8].map(|index| run.simulation.get_manifest_version(council[index])), [2, 1]);
+    assert_state_continues(&mut run, "direct", 9, 24);
+}
+
 /// The allocation of `cycle` is released, no phase of that round ends, and the council loses its quorum.
 fn check_epoch_during_phase(deployment: &Deployment, mut run: Run, cycle: usize) {
     drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
@@ -349,6 +368,20 @@ fn an_epoch_replays_the_last_binding_round_if_no_site_knows_its_allocation() {
     drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
     run.run_until(2, 15.0);
     let lost = list_expendable_members(&run, 6);
+    crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
+    let entry = submit_epoch(&mut run, &deployment, &lost);
+    run.simulation.keep_values(entry, 2);
+    assert_round_is_replayed(&mut run, DEVICE_COUNT);
+}
+
+#[test]
+fn an_epoch_replays_a_binding_round_whose_roots_are_both_gone() {
+    let deployment = build_dense_district(DEVICE_COUNT, "direct");
+    let mut run = start_district(&deployment);
+    let roots = run.simulation.get_status(NodeId(0)).unwrap().configuration.roots.clone();
+    let lost = Vec::from_iter(BTreeSet::from_iter(roots.iter().flat_map(|root| root.members[2..].to_vec())));
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 15.0);
     crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
     let entry = submit_epoch(&mut run, &deployment, &lost);
     run.simulation.keep_values(entry, 2);
