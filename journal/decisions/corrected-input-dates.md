@@ -23,4 +23,4 @@ An entry that is dated anew also takes the current round, since a reset voids da
 
 ## What it gives up
 
-An age can now decrease, to the one that the device has measured. A round between a step and the next full poll still lists the inputs in `dropped`, since no device signs a record merely because of a step (`known_issue_a_round_between_a_step_and_the_next_full_poll_drops_the_inputs_of_running_devices`).
+An age can now decrease, to the one that the device has measured. A round between a step and the next full poll at first listed the inputs in `dropped`. [The first round after a step is now a full poll](timely-records.md).

@@ -54,7 +54,12 @@ The sample at first included suspended and excluded devices, which a full poll d
 The loss is in seed 61004, in which 169 to 171 devices were connected and the quorum is 167. No sample can show that margin, so two extra rounds waited 2 and 3 minutes, and a later cycle was bound after 211 s instead of 11 s. We kept the check, since such a side would otherwise settle whether or not it has the quorum.
 A threshold at the sample's point estimate would avoid those waits, and was not built: a large side just below the quorum would pass half of the time.
 
+## Later
+
+[Three mistakes](../bugs/rounds/earlier_records_count_as_presence.md) in the count of recent records and in the new sample after a returning link were fixed later.
+
 ## Still open
 
 While the quorum holds, an extra round's `absent` is that of the latest full poll (`known_issue_an_extra_round_lists_a_device_that_has_failed_since_the_full_poll_as_absent`). The inputs of those devices count either way.
+A device that fails on an idle link sends nothing, and neither does a healthy one, so only a poll of all devices can list it. That doubles the round, as the table shows. Waiting for the whole sample would do so only in meshes of up to 40, and is what `an_extra_round_needs_no_full_poll_while_the_quorum_is_connected` rules out.
 A cut within the validity of a poll goes unnoticed too. Starting the probes with a batch's notice could hide their time, and was not tried.

@@ -110,13 +110,16 @@ pub(crate) fn request_time_check(runtime: &mut Runtime) {
     }
 }
 
-/// Returns whether a vote for a batch, which dates inputs, waits for a poll, and requests that. A failed poll ends the wait.
+/// Returns whether a vote for a batch, which dates inputs, [waits for a poll](poll_pending_check).
 pub(crate) fn poll_time_check(runtime: &mut Runtime) -> bool {
+    runtime.environment.mesh.get_policy().max_input_age.is_some() && poll_pending_check(runtime)
+}
+
+/// Returns whether the mesh time waits for a poll, and requests that. A failed poll ends the wait.
+pub(crate) fn poll_pending_check(runtime: &mut Runtime) -> bool {
     let ClockChecks { has_polled, has_jumped, polled_offset_us, .. } = runtime.clock_checks;
     let has_failed = has_polled && !has_jumped && polled_offset_us.is_none();
-    let needs_poll = runtime.environment.mesh.get_policy().max_input_age.is_some()
-        && !is_time_checked(runtime)
-        && !has_failed;
+    let needs_poll = !is_time_checked(runtime) && !has_failed;
     if needs_poll {
         request_time_check(runtime);
     }

@@ -18,4 +18,4 @@
 | An epoch whose reporters have all missed a backward step, for an absent device | Not detectable if no device has run across the step: all hold the same bytes as without it. Otherwise it is the open case below. |
 | An epoch without any council disk, or with one reporter that states a step, for an absent device | Not detectable. That reporter may be the only honest witness of a step, or be corrupt, and lost disks may have held a step or not. That holds only if no devices have run since the input's date; otherwise it is the open case below. |
 | A step that running devices have measured, for an absent device | **Still open.** The root could date that input by its own measurement, or ask the devices that have run. Release 0.4.0 did the first, and [that mechanism failed](../../decisions/input-ages.md#the-problem). Tests: `known_issue_a_forward_step_that_the_root_has_measured_expires_the_input_of_an_absent_device` and `known_issue_a_backward_step_during_a_restart_of_the_root_extends_the_input_of_an_absent_device`. |
-| A record with an unchecked clock waits in a relay, and its device then stops. | **Still open.** A running device's next record now corrects the date. A site could refuse such a record until the clock is checked, which keeps the readings of a restarted device out of the binding round when its poll is slow. Test: `known_issue_a_record_with_an_unchecked_clock_does_not_age_in_a_relay`. |
+| A record with an unchecked clock waits in a relay, and its device then stops. | Fixed. The leader [refuses a record that is neither timely nor checked](../../decisions/timely-records.md). Test: `a_record_with_an_unchecked_clock_gains_no_lifetime_in_a_relay`. |

@@ -19,9 +19,17 @@
 In one history an honest leader reads its table at 12:00:00, and its request takes 15 s. In the other a corrupt one reads it at 12:00:15, and states 12:00:00. A signer gets the same bytes at the same time, and has to sign in the first.
 The statement stays true, since the round counts every input that was acknowledged before the earlier time. The answer is overdue sooner.
 
-## A polled device whose mesh time is ahead: still open
+## A polled device whose mesh time is ahead
 
 With `input_replicas = 0`, [a device states when it answered](K-A5.md). If its neighborhood's clocks are ahead and its clock polls are lost, a corrupt member can poll it early, and the binding round misses an input that was acknowledged in the window.
 The site could detect that if a poll carried a value that its members certify only after the window. That adds a signing step to every such round, and was not built.
 
-**Test.** `known_issue_a_device_whose_mesh_time_is_ahead_is_polled_early`.
+**Cause.** A device stated its mesh time as evidence, whether or not anything had confirmed it.
+
+**Fix.** Without replicas, a device checks its clock after its start and after each jump, and answers a poll once that check has ended. After a failed check its answer states no time, so a further round binds the cycle, as for a clock that is behind.
+
+**Not chosen.** The site could discard a time that is ahead of its own. The attacker only has to hold the answer until that time has passed, so that misses every lead below a period. Doubting a clock only after a jump misses a device that starts in an area of wrong clocks.
+
+**Cost.** Without replicas, one clock poll by each device after its start, which its first answer waits for. We have not measured that in a large mesh.
+
+**Test.** `an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle`, which was expected to fail before.

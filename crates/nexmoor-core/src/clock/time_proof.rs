@@ -2,6 +2,7 @@
 //!
 //! That time, plus the monotonic time since, is a lower bound of the sample's time. A member whose clock is in doubt binds a
 //! cycle without a poll of its own only if that bound lies in the cycle or after it, so the cycle is not a future one.
+//! A proof counts only until the next decision, since the sample's clocks may have been ahead when they signed it.
 
 use alloc::sync::Arc;
 
@@ -30,6 +31,12 @@ fn has_passed_recently(environment: &Environment, statement: &PassedTime, time: 
     age.is_some_and(|age| age <= environment.get_cycle_position().period)
 }
 
+/// Returns the statement that `unix_s` has passed since the latest decision.
+fn build_statement(runtime: &Runtime, unix_s: u64) -> PassedTime {
+    let latest = runtime.get_latest_proposal();
+    PassedTime { unix_s, round: latest.round, nonce: Digest::compute("time nonce", &**latest).to_prefix() }
+}
+
 /// Signs `statement` if `time`, which is that of this device's neighborhood, confirms it.
 pub(super) fn handle_sign_request(
     runtime: &mut Runtime,
@@ -53,10 +60,15 @@ pub(crate) fn handle_time_proof(
     if has_passed_recently(environment, &certificate.content, environment.get_mesh_time())
         && environment.verify_certificate(&build_threshold(&environment.mesh), certificate).is_some()
     {
-        let bound =
-            TimeBound { time: Duration::from_secs(certificate.content.unix_s), arrival: environment.now };
-        runtime.clock_checks.bound.take_if(|held| held.time < bound.time);
-        runtime.clock_checks.bound.get_or_insert(bound);
+        let PassedTime { unix_s, round, .. } = certificate.content;
+        if round >= runtime.get_next_round() {
+            return Verdict::Lacking(alloc::vec![runtime.describe_lacking_decision()]);
+        }
+        if certificate.content == build_statement(runtime, unix_s) {
+            let bound = TimeBound { time: Duration::from_secs(unix_s), arrival: environment.now };
+            runtime.clock_checks.bound.take_if(|held| held.time < bound.time);
+            runtime.clock_checks.bound.get_or_insert(bound);
+        }
     }
     runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Done);
     Verdict::Done
@@ -92,7 +104,10 @@ impl TimeProver {
     pub fn advance_proof(&mut self, runtime: &mut Runtime) -> Option<()> {
         let (environment, checks) = (&runtime.environment, &runtime.clock_checks);
         let (cycle, node) = (environment.get_cycle_position().cycle, environment.node);
-        self.0.take_if(|proof| proof.cycle != cycle);
+        let round = runtime.get_latest_proposal().round;
+        self.0.take_if(|proof| {
+            proof.cycle != cycle || (proof.certificate.is_none() && proof.statement.round != round)
+        });
         // After a gap, any member may have started since the previous proof.
         let is_needed = has_unconfirmed_gap(runtime, cycle)
             || (checks.has_jumped && (self.0.is_some() || !super::is_cycle_proven(runtime, cycle)));
@@ -103,8 +118,11 @@ impl TimeProver {
             && runtime.select_leader(&configuration.list_proposers()) == Some(node))
         .then_some(())?;
         let unix_s = environment.get_mesh_time().as_secs();
-        let Proof { statement, certificate, .. } =
-            self.0.get_or_insert(Proof { cycle, statement: PassedTime { unix_s }, certificate: None });
+        let Proof { statement, certificate, .. } = self.0.get_or_insert_with(|| Proof {
+            cycle,
+            statement: build_statement(runtime, unix_s),
+            certificate: None,
+        });
         if certificate.is_none() {
             let threshold = build_threshold(&environment.mesh);
             let build_body = || RequestBody::SignTime(*statement);

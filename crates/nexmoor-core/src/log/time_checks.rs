@@ -1,9 +1,12 @@
-//! Checks the times that batches and summaries state against this device's mesh time.
+//! Checks the times that records, batches and summaries state against this device's mesh time.
 
+use core::ops::RangeInclusive;
+
+use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::table::BatchClock;
 use crate::time::Duration;
-use crate::wire::InputClock;
+use crate::wire::{InputClock, Record};
 
 /// Returns the error of a read time at which a summary expires about the right inputs, or without `max_input_age` at
 /// which it is from about this cycle.
@@ -20,8 +23,31 @@ fn get_signing_tolerance_s(runtime: &Runtime) -> u64 {
 }
 
 /// Returns the largest difference between two mesh times that starts no poll.
-fn get_clock_tolerance(runtime: &Runtime) -> Duration {
-    runtime.environment.timing.get_timeout(0) * 3
+fn get_clock_tolerance(environment: &Environment) -> Duration {
+    environment.timing.get_timeout(0) * 3
+}
+
+/// The current cycle so far, in which a record must have been signed to answer its poll.
+pub(super) struct SigningPeriod {
+    pub cycle: u64,
+    /// In Unix seconds.
+    pub times_s: RangeInclusive<u64>,
+}
+
+impl SigningPeriod {
+    pub fn new(environment: &Environment) -> Self {
+        let cycle = environment.get_cycle_position().cycle;
+        let start = environment.mesh.get_policy().get_cycle_start(cycle);
+        let end = environment.get_mesh_time() + get_clock_tolerance(environment);
+        Self { cycle, times_s: start.as_secs()..=end.as_secs() }
+    }
+
+    /// Returns whether `record` states another cycle or time, however late it arrives. The device's reading of the window
+    /// may be behind it, or the clocks have stepped and its date is void.
+    pub fn excludes_record(&self, record: &Record) -> bool {
+        record.unsolicited_cycle.is_some_and(|tag| tag != Record::compute_cycle_tag(self.cycle))
+            || record.find_signing_time_s().is_some_and(|time_s| !self.times_s.contains(&time_s))
+    }
 }
 
 fn get_time_error_s(runtime: &Runtime, time_s: u64) -> u64 {
@@ -43,7 +69,7 @@ pub(super) fn build_batch_clock(runtime: &Runtime, time_s: u64) -> Option<BatchC
     policy.max_input_age.map(|_| BatchClock {
         time_s,
         tolerance_s: timing.get_timeout(0).as_secs() * 3,
-        // A device signs a record with an unchecked time again after each round timeout.
+        // A device signs a new input with an unchecked time again after each round timeout.
         max_delay_s: (policy.input_window + timing.get_round_timeout() * 2).as_secs(),
         first_valid_round: build_input_clock(runtime).find_first_valid_round(time_s),
     })
@@ -68,7 +94,7 @@ pub(crate) fn is_recent(runtime: &Runtime, read_s: u64, tolerance: u32) -> bool 
 /// Returns whether a summary may still be signed with the time `read_s`, which answers state as that of their inputs.
 /// A delayed request explains a time that has passed, but only the difference of two clocks explains one that is ahead.
 pub(super) fn is_summary_signable(runtime: &Runtime, read_s: u64) -> bool {
-    let latest_time = runtime.environment.get_mesh_time() + get_clock_tolerance(runtime);
+    let latest_time = runtime.environment.get_mesh_time() + get_clock_tolerance(&runtime.environment);
     read_s <= latest_time.as_secs()
         && is_recent(runtime, read_s, 2)
         && get_time_error_s(runtime, read_s) <= get_signing_tolerance_s(runtime)

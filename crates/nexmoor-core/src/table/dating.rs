@@ -4,7 +4,7 @@
 
 use crate::Round;
 use crate::table::EntryInput;
-use crate::wire::{InputAge, LogTime};
+use crate::wire::{InputAge, LogTime, Record};
 
 /// With a `max_input_age`: the time of a batch, and the limits that its signers share.
 #[derive(Clone, Copy, Debug)]
@@ -13,7 +13,7 @@ pub struct BatchClock {
     pub time_s: u64,
     /// The largest difference between two clocks that count as equal.
     pub tolerance_s: u64,
-    /// The longest time from the signature of a record to its batch, unless the record's time was checked.
+    /// The longest usual time from the signature of a record to its batch.
     pub max_delay_s: u64,
     /// The earliest round whose times are not void.
     pub first_valid_round: Round,
@@ -24,27 +24,28 @@ impl BatchClock {
         date_s > limit_s.saturating_add(self.tolerance_s)
     }
 
-    /// Returns the earliest date of an input with the measured `age_s` whose record has an unchecked time.
-    fn compute_earliest_date_s(&self, age_s: u64) -> u64 {
-        self.time_s.saturating_sub(age_s).saturating_sub(self.max_delay_s)
+    /// Returns whether a record that states the signing time `signed_s` is recent, and by a clock that agrees with the batch's.
+    fn is_timely(&self, signed_s: u64) -> bool {
+        !self.is_later(signed_s, self.time_s) && signed_s.saturating_add(self.max_delay_s) >= self.time_s
     }
 
-    /// Returns the date by the device's own mesh time, if the device has measured the age and its time fits the batch's.
-    /// The record has waited for an unknown time, which only that date reveals.
-    fn find_stated_date_s(&self, submitted_s: u64, age: InputAge) -> Option<u64> {
-        let InputAge::Measured { age_s, step_s, is_time_checked } = age else { return None };
-        let (stated_s, latest_s) =
-            (submitted_s.saturating_add_signed(step_s), self.time_s.saturating_sub(age_s));
-        let is_plausible = !self.is_later(stated_s, latest_s)
-            && (is_time_checked || stated_s >= self.compute_earliest_date_s(age_s));
-        is_plausible.then_some(stated_s.min(latest_s))
+    /// Returns false if nobody can tell whether `record` has waited, or its device's clock is wrong.
+    pub(crate) fn can_date_record(&self, record: &Record) -> bool {
+        !matches!(record.input_age, Some(InputAge::Measured { is_time_checked: false, .. }))
+            || record.find_signing_time_s().is_none_or(|signed_s| self.is_timely(signed_s))
     }
 
     /// Returns the date of an input that its device's mesh time has dated `submitted_s`, or 0 if it is unknown.
     pub(super) fn compute_date_s(&self, submitted_s: u64, age: Option<InputAge>) -> u64 {
         match age.unwrap_or(InputAge::Stored(LogTime { round: Round(0), time_s: submitted_s })) {
-            age @ InputAge::Measured { age_s, .. } => {
-                self.find_stated_date_s(submitted_s, age).unwrap_or(self.compute_earliest_date_s(age_s))
+            // The record has waited for an unknown time, which only the device's own date reveals.
+            InputAge::Measured { age_s, step_s, .. } => {
+                let (stated_s, latest_s) =
+                    (submitted_s.saturating_add_signed(step_s), self.time_s.saturating_sub(age_s));
+                match self.is_later(stated_s, latest_s) {
+                    true => latest_s.saturating_sub(self.max_delay_s),
+                    false => stated_s.min(latest_s),
+                }
             }
             InputAge::Stored(LogTime { round, time_s }) => {
                 let is_void = round < self.first_valid_round || self.is_later(time_s, self.time_s);
@@ -53,10 +54,15 @@ impl BatchClock {
         }
     }
 
-    /// Dates `held` anew in `round` if its date may be void, or differs from the one that a later record of it states.
-    /// Without a step of the clocks, every record states the same date however long it has waited, so nothing changes.
-    pub(super) fn correct_date(&self, held: &mut EntryInput, round: Round, submitted_s: u64, age: InputAge) {
-        let Some(date_s) = self.find_stated_date_s(submitted_s, age) else { return };
+    /// Dates `held` anew in `round` if its date may be void, or differs from the one that a timely `record` of it states.
+    /// Without a step of the clocks, every record states the same date, so nothing changes.
+    pub(super) fn correct_date(&self, held: &mut EntryInput, round: Round, record: &Record) {
+        let input = record
+            .input
+            .as_ref()
+            .filter(|_| record.find_signing_time_s().is_some_and(|time_s| self.is_timely(time_s)));
+        let Some(input) = input else { return };
+        let date_s = self.compute_date_s(input.reading.submitted_s, record.input_age);
         if held.round <= self.first_valid_round || date_s.abs_diff(held.submitted_s) > self.tolerance_s {
             (held.round, held.submitted_s) = (round, date_s);
         }
@@ -77,7 +83,7 @@ mod tests {
             ("a corrected clock", 95, 8800, true, 8895),
             ("a clock that is slightly ahead", 8905, 0, true, 8900),
             ("a clock that is far ahead", 16_000, 0, true, 8870),
-            ("an unchecked clock that is far behind", 95, 0, false, 8870),
+            ("a delayed record with an unchecked clock", 5000, 0, false, 5000),
             ("a delayed record", 5000, 0, true, 5000),
         ] {
             let age = InputAge::Measured { age_s: 100, step_s, is_time_checked };

@@ -143,10 +143,9 @@ impl Entry {
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
         } else if is_held(self)
             && !self.is_faulty
-            && let (Some(clock), Some(held), Some(input), Some(age)) =
-                (clock, &mut self.input, &record.input, record.input_age)
+            && let (Some(clock), Some(held)) = (clock, &mut self.input)
         {
-            clock.correct_date(held, round, input.reading.submitted_s, age);
+            clock.correct_date(held, round, record);
         }
         // The boot knows that its device has never had an input.
         if is_disputed && !self.is_faulty && record.is_input_current && record.input.is_none() {

@@ -426,8 +426,7 @@ impl Collector {
 
     /// Returns whether the poll of the devices needs no further answer of `node`.
     pub fn has_answered(&self, context: &Context<'_>, node: NodeId) -> bool {
-        let first_cycle = self.get_full_poll().map_or(context.get_cycle(), |poll| poll.first_cycle);
-        let record = self.intake.find_present(context, node, first_cycle);
+        let record = self.intake.find_present(context, node, self.get_full_poll());
         record.is_some_and(|record| !(record.is_provisional && polls_provisional(context.get_mesh())))
     }
 
@@ -447,7 +446,7 @@ impl Collector {
         let is_lacking = |node: NodeId| match self.get_full_poll() {
             Some(poll) => poll.is_polled_directly(context, node) && !self.has_answered(context, node),
             None => {
-                self.intake.find_present(context, node, context.get_cycle()).is_none()
+                self.intake.find_present(context, node, None).is_none()
                     && (context.is_listed(node, |membership| &membership.missing)
                         || context.latest.is_timed_out(node)
                         || (context.has_replicas()
@@ -465,12 +464,11 @@ impl Collector {
     /// Returns the devices that are present in `table`, although neither this full poll nor a current one of `rivals` has heard
     /// them. Without replicas, the time of a device's answer serves that purpose.
     fn list_unheard(&self, context: &Context<'_>, table: &Table, rivals: &[(Batch, Arc<Table>)]) -> NodeSet {
-        let first_cycle = self.get_full_poll().map_or(context.get_cycle(), |poll| poll.first_cycle);
         let is_unheard = |node: &NodeId| {
             let is_present = |table: &Table| {
                 table.get_entry(context.get_mesh(), *node).record_round == context.get_round()
             };
-            let record = self.intake.find_present(context, *node, first_cycle);
+            let record = self.intake.find_present(context, *node, self.get_full_poll());
             context.has_replicas()
                 && is_present(table)
                 && !record.is_some_and(|record| FullPoll::confirms_presence(context, record))

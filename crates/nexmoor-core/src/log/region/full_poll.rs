@@ -48,6 +48,8 @@ pub(super) struct FullPoll {
     pub cycle: Option<u64>,
     /// The earliest cycle in which a record must have arrived, or its device is polled.
     pub first_cycle: u64,
+    /// Likewise the earliest time of its arrival. The device of an earlier record may have been cut off since.
+    pub earliest_arrival: Instant,
     /// When a batch has ended it.
     pub close_time: Option<Instant>,
     /// Whether this member has been the first one that can lead since, so that it stands in only for an outage.
@@ -125,6 +127,17 @@ impl FullPoll {
             Some(current) if !is_outdated(&current) => return Some(current),
             replaced => replaced.filter(|replaced| !replaced.is_closed()),
         };
+        // The records of a window are as recent as its end.
+        let (position, timeout) = (environment.get_cycle_position(), environment.timing.get_round_timeout());
+        let earliest_arrival = match position.elapsed > position.window + timeout {
+            true => Instant(now.0.saturating_sub(timeout.as_micros() as u64)),
+            false => Instant(0),
+        };
+        // Under a period that is shorter than a full poll, none would end if each started without records.
+        let (first_cycle, earliest_arrival) = (open.as_ref().filter(|_| !polls_provisional(mesh)))
+            .map_or((context.get_cycle(), earliest_arrival), |open| {
+                (open.first_cycle, open.earliest_arrival)
+            });
         may_start.then(|| Self {
             // An overdue full poll keeps its start, or a period shorter than the poll's timeouts would restart it for ever.
             start: open.as_ref().filter(|open| open.end <= now).map_or(start, |open| open.start),
@@ -132,10 +145,8 @@ impl FullPoll {
             margin_end: now
                 + compute_remaining_time(environment, cycle, environment.timing.get_timeout(0) / 2),
             cycle: ended_cycle,
-            // Under a period that is shorter than a full poll, none would end if each started without records.
-            first_cycle: open
-                .filter(|_| !polls_provisional(mesh))
-                .map_or(context.get_cycle(), |open| open.first_cycle),
+            first_cycle,
+            earliest_arrival,
             close_time: None,
             was_first: false,
             shards,
@@ -160,7 +171,7 @@ impl FullPoll {
 
     /// Returns whether the pool has a record of `node` after which that device is polled no more.
     pub fn has_final_record(&self, context: &Context<'_>, intake: &Intake, node: NodeId) -> bool {
-        let record = intake.find_present(context, node, self.first_cycle);
+        let record = intake.find_present(context, node, Some(self));
         record.is_some_and(|record| !(record.is_provisional && polls_provisional(context.get_mesh())))
     }
 
@@ -400,7 +411,7 @@ impl FullPoll {
                 .pool
                 .find_record(node)
                 .is_some_and(|record| record.is_provisional && !record.proves_fault(context.get_mesh()));
-            let is_silent = intake.find_present(context, node, self.first_cycle).is_none()
+            let is_silent = intake.find_present(context, node, Some(self)).is_none()
                 && !heard.contains(&node)
                 && is_expected(context, intake, node)
                 && context.device.is_reachable(node);

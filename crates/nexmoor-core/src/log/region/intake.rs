@@ -4,6 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use super::context::{Action, Actions, Context};
+use super::full_poll::FullPoll;
 use super::triggers::{has_new_input, has_window_reading};
 use crate::environment::Environment;
 use crate::log::chunks::compute_record_capacity;
@@ -11,9 +12,10 @@ use crate::log::find_expired_cycle;
 use crate::log::poll_times::polls_provisional;
 use crate::log::pool::{RecordPool, VerifiedRecord};
 use crate::log::receipts::Receipts;
+use crate::log::time_checks::SigningPeriod;
 use crate::table::Entry;
 use crate::timer::Timer;
-use crate::wire::{InputAge, NodeSet, Record, RecordVersion, RoundTrigger};
+use crate::wire::{NodeSet, Record, RecordVersion, RoundTrigger};
 use crate::{Instant, NodeId, ZoneId};
 
 /// How a record has arrived.
@@ -82,9 +84,7 @@ impl Intake {
         }
     }
 
-    /// Drops the records of a cycle without a binding round. It also drops each new input with an unchecked clock that has
-    /// waited so long that a batch would understate its age. A running device has replaced that record by then, and any other
-    /// still has the input on its disk.
+    /// Drops the records of a cycle without a binding round.
     pub fn drop_expired_records(&mut self, context: &Context<'_>) {
         let environment = context.environment;
         if environment.now < self.expiry_check_time + environment.timing.get_timeout(0) {
@@ -96,14 +96,6 @@ impl Intake {
             let cycle = find_arrival(&pooled.record).and_then(|time| find_expired_cycle(environment, time));
             cycle.is_some_and(|cycle| !context.latest.used_cycles.contains(cycle))
         });
-        let max_wait =
-            environment.mesh.get_policy().input_window + environment.timing.get_round_timeout() * 3 / 2;
-        let is_undatable = |record: &Record| {
-            matches!(record.input_age, Some(InputAge::Measured { is_time_checked: false, .. }))
-                && find_arrival(record).is_some_and(|time| environment.now > time + max_wait)
-                && context.find_entry(record.node).is_none_or(|entry| has_new_input(entry, record))
-        };
-        self.pool.take_records(|pooled| is_undatable(&pooled.record));
     }
 
     /// Drops the records that the decided table does not admit, and those of an earlier cycle that only answered its poll,
@@ -192,6 +184,13 @@ impl Intake {
                 .for_each(|leader| self.forward_record(context, (leader, record.clone(), true), actions));
             return Admission { is_new: false, lacks_outcome: lacks_outcome && leader.is_none() };
         }
+        // The device checks its clock and signs again, or has stopped and still has that input on its disk.
+        if entry.is_none_or(|entry| has_new_input(entry, record))
+            && (context.device.build_batch_clock(context.environment.get_mesh_time().as_secs()))
+                .is_some_and(|clock| !clock.can_date_record(record))
+        {
+            return Admission::default();
+        }
         let (held, now) = (self.pool.find_record(record.node), context.environment.now);
         if held.is_none_or(|held| held.is_provisional && !record.is_provisional) {
             self.last_arrival = now;
@@ -227,13 +226,12 @@ impl Intake {
 
     /// Returns the latest cycle in which the device of `record` has signed one. In a window, a device signs only provisional
     /// records and those with a reading of that window, so any other has been delayed, unless it `may_answer` the poll by a
-    /// clock that is ahead. An unsolicited record states its cycle.
+    /// clock that is ahead. Some records state when they were signed.
     fn find_signing_cycle(&self, context: &Context<'_>, record: &Record, may_answer: bool) -> u64 {
         let position = context.environment.get_cycle_position();
-        let cycle_start_s = context.get_mesh().get_policy().get_cycle_start(position.cycle).as_secs();
         let is_delayed = (position.is_in_window
             && !(record.is_provisional || has_window_reading(context.environment, record) || may_answer))
-            || record.precedes_cycle(cycle_start_s);
+            || SigningPeriod::new(context.environment).excludes_record(record);
         let is_delayed = is_delayed
             && polls_provisional(context.get_mesh())
             && self.arrivals.get(&record.node).is_none_or(|(_, cycle)| *cycle != position.cycle);
@@ -244,16 +242,24 @@ impl Intake {
         self.arrivals.contains_key(&node)
     }
 
-    /// Returns the record that makes `node` present in the next round. One from before `first_cycle` does not count, since its
-    /// successors may have been lost.
-    pub fn find_present(&self, context: &Context<'_>, node: NodeId, first_cycle: u64) -> Option<&Record> {
+    /// Returns the record that makes `node` present in the next round. One that is too early for `poll`, or without one of an
+    /// earlier cycle, does not count, since its successors may have been lost.
+    pub fn find_present(
+        &self,
+        context: &Context<'_>,
+        node: NodeId,
+        poll: Option<&FullPoll>,
+    ) -> Option<&Record> {
         let record = self
             .pool
             .find_record(node)
             .filter(|record| context.has_replicas() || record.polled_round == Some(context.get_round()))?;
         // A later cycle than the current one precedes a correction of the clock.
         let cycle = context.get_cycle();
-        (first_cycle.min(cycle)..=cycle).contains(&self.arrivals.get(&node)?.1).then_some(record)
+        let (first_cycle, earliest_arrival) =
+            poll.map_or((cycle, Instant(0)), |poll| (poll.first_cycle.min(cycle), poll.earliest_arrival));
+        let (arrival, signing_cycle) = self.arrivals.get(&node)?;
+        ((first_cycle..=cycle).contains(signing_cycle) && *arrival >= earliest_arrival).then_some(record)
     }
 
     /// Returns whether the latest record of `node` is of an earlier cycle, and the window has ended. It is then not passed on,

@@ -14,11 +14,12 @@ use crate::log::poll_times::PollTimes;
 use crate::log::pool::{RecordPool, VerifiedRecord};
 use crate::log::receipts::Receipts;
 use crate::log::references::{Prediction, Reference};
+use crate::log::time_checks::SigningPeriod;
 use crate::time::Duration;
 use crate::timer::Timer;
 use crate::wire::{
-    ChunkId, ChunkSelection, InputAge, Item, NodeSet, PackedShardBatch, Record, RecordChunk, RequestBody,
-    RoundTrigger, ShardBatch, ShardHeader, ShardPoll, Signed,
+    ChunkId, ChunkSelection, Item, NodeSet, PackedShardBatch, Record, RecordChunk, RequestBody, RoundTrigger,
+    ShardBatch, ShardHeader, ShardPoll, Signed,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -43,8 +44,7 @@ pub(super) struct Context<'a> {
     pub field_count: usize,
     /// When the current input window began, if it has not ended.
     pub window_start: Option<Instant>,
-    /// The Unix second at which the current cycle began.
-    pub cycle_start_s: u64,
+    pub signing_period: SigningPeriod,
     /// Without replicas, only a record that names the poll's round answers it.
     pub has_replicas: bool,
     /// See [`is_degraded`](crate::log::is_degraded).
@@ -161,7 +161,7 @@ pub(super) struct ShardCollector {
 fn answers_poll(context: &Context<'_>, record: &Record, round: Round) -> bool {
     (context.has_replicas || record.polled_round == Some(round))
         && !(context.polls_provisional
-            && (record.is_provisional || record.precedes_cycle(context.cycle_start_s)))
+            && (record.is_provisional || context.signing_period.excludes_record(record)))
 }
 
 impl ShardCollector {
@@ -217,15 +217,15 @@ impl ShardCollector {
         self.poll.as_ref().is_some_and(|poll| poll.cycle == Some(cycle))
     }
 
-    /// Returns the devices whose final records a batch has passed on since the cycle began at `time`, or `cycle_start_s`.
-    pub fn list_passed(&self, time: Instant, cycle_start_s: u64) -> NodeSet {
+    /// Returns the devices whose final records a batch has passed on since the cycle of `period` began at `time`.
+    pub fn list_passed(&self, time: Instant, period: &SigningPeriod) -> NodeSet {
         let passed = self
             .passed
             .values()
             .filter(|passed| passed.close_time >= time)
             .map(|passed| &passed.signed.content);
         passed
-            .filter(|record| !record.is_provisional && !record.precedes_cycle(cycle_start_s))
+            .filter(|record| !record.is_provisional && !period.excludes_record(record))
             .map(|record| record.node)
             .collect()
     }
@@ -239,7 +239,7 @@ impl ShardCollector {
     }
 
     /// Takes a verified record. Returns false if the storing site has to get it with its signature: a batch cannot hold
-    /// it, a wait would misdate it, or its device keeps repeating it after a round and may have missed its outcome.
+    /// it, or its device keeps repeating it after a round and may have missed its outcome.
     pub fn handle_record(
         &mut self,
         context: &Context<'_>,
@@ -328,11 +328,7 @@ impl ShardCollector {
                 && context.now >= outcome_time + context.queueing_allowance
                 && self.forward_budget.take_token(context.now, context.redelivery_interval);
         }
-        if is_outdated
-            || is_unordered
-            || matches!(record.input_age, Some(InputAge::Measured { is_time_checked: false, .. }))
-            || !ShardBatch::can_hold_record(record, context.field_count)
-        {
+        if is_outdated || is_unordered || !ShardBatch::can_hold_record(record, context.field_count) {
             return false;
         }
         // The answer to a repeated poll has often been overtaken by its original.
@@ -613,7 +609,7 @@ impl ShardCollector {
             self.passed.get(&record.node).is_none_or(|passed| {
                 passed.poll != Some((poll.round, poll.cycle))
                     || passed.signed.content.is_provisional
-                    || passed.signed.content.precedes_cycle(context.cycle_start_s)
+                    || context.signing_period.excludes_record(&passed.signed.content)
             })
         };
         let polled_round = self.get_open_poll().filter(|poll| {

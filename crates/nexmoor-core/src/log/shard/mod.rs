@@ -16,6 +16,7 @@ use super::find_expired_cycle;
 use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, is_degraded, polls_provisional};
 use super::references::{Reference, count_input_fields};
 use super::region::has_window_reading;
+use super::time_checks::SigningPeriod;
 use crate::crypto::Digest;
 use crate::manifest::Committee;
 use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
@@ -32,6 +33,8 @@ use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 pub(crate) struct ShardMember {
     shard: ZoneId,
     site: Committee,
+    /// When this device has started, or has joined the site.
+    start: Instant,
     /// The time within which a record of the shard nearly always arrives.
     transit_time: Duration,
     chunks: ChunkStore,
@@ -78,6 +81,7 @@ impl ShardMember {
         Self {
             shard,
             site,
+            start: environment.now,
             transit_time,
             chunks: ChunkStore::default(),
             collector: ShardCollector::new(shard),
@@ -117,7 +121,7 @@ impl ShardMember {
             nodes: mesh.get_zone_nodes(self.shard),
             field_count: count_input_fields(mesh),
             window_start: position.is_in_window.then(|| environment.get_cycle_start()),
-            cycle_start_s: policy.get_cycle_start(position.cycle).as_secs(),
+            signing_period: SigningPeriod::new(environment),
             has_replicas: mesh.get_policy().input_replicas > 0,
             is_degraded: self.is_degraded,
             polls_provisional: polls_provisional(mesh),
@@ -182,6 +186,17 @@ impl ShardMember {
         }
     }
 
+    /// Returns the devices whose records the author of `request` holds, and which need no poll. If this member has started in
+    /// the cycle, its earlier boot may have confirmed a further reading of any device that it has not heard since.
+    fn list_current_records(&self, runtime: &Runtime, request: &ShardPoll) -> NodeSet {
+        let is_complete = runtime.environment.precedes_cycle(self.start);
+        request
+            .held
+            .iter()
+            .filter(|node| is_complete || self.collector.find_record(*node).is_some())
+            .collect()
+    }
+
     /// Starts a storing member's poll. An open one of an earlier member stays, since a later one may be corrupt.
     pub fn handle_poll(
         &mut self,
@@ -201,6 +216,7 @@ impl ShardMember {
             });
         let times = PollTimes::new(&runtime.environment, self.shard, request.cycle, self.transit_time);
         if !is_refused {
+            let request = &ShardPoll { held: self.list_current_records(runtime, request), ..request.clone() };
             let lacking = self.run_collector(runtime, |collector, context| {
                 collector.handle_poll(context, (header.statement, header.author), request, times)
             });
@@ -380,12 +396,12 @@ impl ShardMember {
             .poll_deadline(Timer::FullPollStart, now + start.saturating_sub(position.elapsed))
             .then_some(())?;
         let Membership { absent, excluded, suspended, .. } = &header.membership;
-        let cycle_start_s = runtime.environment.mesh.get_policy().get_cycle_start(position.cycle).as_secs();
+        let period = SigningPeriod::new(&runtime.environment);
         let request = ShardPoll {
             round: round.get_next().max(runtime.get_next_round()),
             shard: self.shard,
             cycle: Some(position.cycle),
-            held: self.collector.list_passed(runtime.environment.get_cycle_start(), cycle_start_s),
+            held: self.collector.list_passed(runtime.environment.get_cycle_start(), &period),
             optional: [absent, excluded, suspended].into_iter().flat_map(NodeSet::iter).collect(),
             reference: None,
         };

@@ -127,7 +127,7 @@ pub(crate) struct RecordFlags {
     pub is_provisional: bool,
     /// Without replicas: the round of the poll that it answers, and [`Record::polled_s`](crate::wire::Record::polled_s).
     pub polled: Option<(Round, u64)>,
-    /// [`Record::is_unsolicited`](crate::wire::Record::is_unsolicited). A change of it alone needs no new record.
+    /// Whether it has a [`Record::unsolicited_cycle`](crate::wire::Record::unsolicited_cycle). A change of it alone needs no new record.
     pub is_unsolicited: bool,
 }
 
@@ -163,7 +163,7 @@ pub(crate) enum Event {
     Bound,
     /// A member has begun to lead, and lacks the records that were confirmed before.
     Takeover,
-    /// A storing member says that the latest round lacks this device.
+    /// A storing member says that the latest round lacks this device, or a step of the clocks has outdated the latest record.
     Missed,
     /// The outcome of `round` has arrived. It has newly shown a record of this boot if `is_admitted`, and one that this
     /// boot has not signed if `is_forged`. Unless it `is_conclusive`, a full poll of this cycle is still to come.
@@ -665,7 +665,8 @@ impl Submitter {
         let is_answer = is_answer && !is_repeated;
         let is_new = is_answer || (is_outdated && budget_time <= context.now);
         if is_new {
-            let is_unsolicited = !is_answer && context.draft.is_after_window;
+            let is_late = context.position.elapsed > context.position.window + context.timeout;
+            let is_unsolicited = !is_answer && (context.draft.is_after_window || is_late);
             self.sign_record(context, flags, is_unsolicited);
             actions.push(Action::Sign(RecordFlags { is_unsolicited, ..flags }));
         } else if is_outdated {

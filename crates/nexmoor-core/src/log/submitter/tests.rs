@@ -184,7 +184,8 @@ fn a_member_that_confirms_in_place_of_a_silent_leader_gets_the_next_record_of_th
     device.target = Some((SHARD[1], false));
     assert_eq!(device.run_pass(50.0, Some(Event::Receipt)), []);
     let members = [&[SHARD[1], LEADER][..], &REGION].concat();
-    assert_eq!(device.store_input(55.0), [FINAL, Action::Publish(members, REPEATED)]);
+    let unsolicited = Action::Sign(RecordFlags { is_provisional: false, polled: None, is_unsolicited: true });
+    assert_eq!(device.store_input(55.0), [unsolicited, Action::Publish(members, REPEATED)]);
 }
 
 #[test]

@@ -119,19 +119,18 @@ impl PresenceCheck {
                 && summary.batch.is_some_and(|batch| is_recent(batch.closed_ms / 1000))
         });
         let record_count: usize = recent.map(|summary| summary.record_count as usize).sum();
+        // The record of a device that has returned needs no round, so it may have waited at its leader since before a cut.
+        let previous = runtime.get_latest_proposal().get_header();
+        let record_count =
+            record_count.saturating_sub(previous.map_or(0, |header| header.membership.absent.get_count()));
         let Some(header) = proposal.get_header().filter(|header| header.has_result()) else { return true };
         let needs_check = proposal.has_new_snapshot()
             && proposal.full_poll_round != proposal.round
             && !is_recent(self.verified_s)
-            && !has_quorum(
-                mesh,
-                mesh.get_node_count().saturating_sub(record_count + count_exempt_devices(header)),
-            );
+            && !has_quorum(mesh, mesh.get_node_count().saturating_sub(record_count));
         if !needs_check {
             return true;
         }
-        // A returning link may have brought back the devices that the sample has left out.
-        self.sample.take_if(|sample| sample.serial < runtime.transport.get_recovery_time().0);
         let sample = self.sample.get_or_insert_with(|| Sample::draw_devices(runtime, header));
         let is_pending = sample.nodes.len() >= sample.required_count && {
             let list_nodes = || sample.nodes.clone();
@@ -147,6 +146,11 @@ impl PresenceCheck {
         let has_time =
             environment.now + environment.timing.get_round_timeout() < environment.get_latest_round_start();
         if !is_pending && has_time && !core::mem::replace(&mut self.needs_full_poll, true) {
+            environment.request_pass();
+        }
+        // A returning link may have brought back the devices that a failed sample has left out.
+        if !is_pending && !has_time && sample.serial < runtime.transport.get_recovery_time().0 {
+            self.sample = None;
             environment.request_pass();
         }
         false

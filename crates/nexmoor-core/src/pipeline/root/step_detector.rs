@@ -55,6 +55,13 @@ impl StepDetector {
         self.is_behind(time_s, now, self.clock.get_tolerance_s())
     }
 
+    /// Returns whether a read at `time_s` voids the dates, or adds more to the ages than this device has measured.
+    pub fn has_visible_step(&self, time_s: u64, now: Instant) -> bool {
+        self.origin.0 > 0
+            && (self.clock.has_gone_back(time_s)
+                || time_s > self.measure_time_s(now).saturating_add(self.clock.get_tolerance_s()))
+    }
+
     /// Returns whether this member confirms a proposer's hidden step. It has learned of the log's time later than that
     /// proposer. No signer accepts a read that is further ahead than this tolerance, so a false one confirms nothing.
     fn confirms_step(&self, time_s: u64, now: Instant) -> bool {

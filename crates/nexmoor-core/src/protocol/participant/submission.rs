@@ -82,7 +82,13 @@ impl Participant {
         }
         let (record, call) =
             (self.client.build_record(runtime, accused, trigger), self.requests.get_latest_call());
-        let is_changed = self.client.poll_stale_age(runtime) || !self.client.is_latest_record(&record, call);
+        let has_stepped = self.client.has_time_stepped(runtime);
+        if has_stepped && need == Need::None {
+            self.notify_submitter(runtime, Event::Missed);
+        }
+        let is_changed = self.client.poll_stale_age(runtime)
+            || has_stepped
+            || !self.client.is_latest_record(&record, call);
         let mut draft = Draft { need, is_changed, ..self.client.describe_draft(runtime) };
         draft.is_confirmed |= is_deferred;
         draft.follows_windows |= is_deferred;

@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::Item;
-use nexmoor_core::{NodeId, Round};
 use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::{Role, Simulation};
@@ -60,18 +60,10 @@ fn assert_absent_input_is_expired(simulation: &mut Simulation) {
     }
 }
 
-/// Asserts the inputs that count after a step that has followed `step_round`. The input of device 6 has expired. Those of the
-/// running devices count once a scheduled round has corrected their dates, which `needs_scheduled_round` requires.
+/// Asserts that the inputs of the running devices count, and that of device 6 has expired.
 #[track_caller]
-fn assert_inputs_after_step(simulation: &mut Simulation, step_round: Round, needs_scheduled_round: bool) {
-    let (total, dropped) = super::measure_inputs(simulation);
-    let agent = simulation.get_agent(NodeId(0)).unwrap();
-    let has_scheduled_round = agent.get_binding_answers().iter().any(|answer| answer.round > step_round);
-    let expected = match has_scheduled_round || needs_scheduled_round {
-        true => (7.0, vec![NodeId(6)], 6),
-        false => (2.0, Vec::from_iter((1..7).map(NodeId)), 1),
-    };
-    assert_eq!((total, dropped, agent.get_answers()[0].contributor_count), expected);
+fn assert_inputs_after_step(simulation: &mut Simulation) {
+    assert_expired_inputs(simulation, &[NodeId(6)], 7.0);
 }
 
 #[test]
@@ -166,12 +158,11 @@ fn a_backward_step_that_is_shorter_than_the_time_since_the_latest_round_expires_
     for (length_s, delay_s) in [(46.0, 2.0), (47.0, 0.0), (48.0, 2.0), (40.0, 2.0 * PERIOD_S), (36.0, 2.0)] {
         let (mut simulation, _) = start_with_absent_device();
         simulation.run_until(2.0 * PERIOD_S - 12.0);
-        let step_round = simulation.get_status(NodeId(0)).unwrap().round;
         step_all_clocks(&mut simulation, -length_s);
         simulation.run_for(delay_s);
         acknowledge_input(&mut simulation, NodeId(0), 3.0);
         simulation.run_for(10.0);
-        assert_inputs_after_step(&mut simulation, step_round, delay_s >= PERIOD_S);
+        assert_inputs_after_step(&mut simulation);
         let submitted_s = simulation.get_time_s();
         acknowledge_input(&mut simulation, NodeId(5), 50.0);
         assert_lifetime(&mut simulation, NodeId(5), submitted_s + MAX_AGE_S, 10.0);
@@ -387,15 +378,10 @@ fn no_sequence_of_steps_with_a_backward_one_revives_an_input() {
         sequences_s.into_iter().flat_map(|offsets_s| [(offsets_s, PERIOD_S), (offsets_s, 15.0)])
     {
         let (mut simulation, _) = start_with_absent_device();
-        let mut total_offset_s = 0.0;
         for offset_s in offsets_s {
-            total_offset_s += offset_s;
-            let step_round = simulation.get_status(NodeId(0)).unwrap().round;
             step_all_clocks(&mut simulation, *offset_s);
             simulation.run_for(interval_s);
-            // Only clocks that return to the first cycle find its scheduled round decided already.
-            let has_new_cycle = interval_s >= PERIOD_S || total_offset_s != 0.0;
-            assert_inputs_after_step(&mut simulation, step_round, has_new_cycle);
+            assert_inputs_after_step(&mut simulation);
         }
         // At the last two times, the last sequence's clocks have passed the input's date again.
         for excess_s in [-10.0, 50.0, 400.0, 700.0] {

@@ -80,20 +80,20 @@ fn step_sharded_mesh(medium: Medium, period_s: u64, window_s: u64, step_time_s: 
     (simulation, round)
 }
 
-/// Some devices have signed their records by the former mesh time, which a site cannot tell from records that have waited.
+/// At 319 to 321 s, the leaders hold records from before the step. Later, a check of each clock would jam the radio.
 #[test]
-#[should_panic(expected = "the binding round has dropped running devices")]
-fn known_issue_the_first_binding_round_after_a_forward_step_drops_some_running_devices() {
-    for step_time_s in [319.0, 320.0, 360.0, 420.0] {
-        let (mut simulation, round) = step_sharded_mesh(Medium::Hopping, 300, 20, step_time_s);
+fn the_first_binding_round_after_a_forward_step_drops_no_running_device_of_a_sharded_mesh() {
+    let cases = [319.0, 320.0, 360.0, 420.0].map(|time_s| (Medium::Hopping, time_s));
+    for (medium, step_time_s) in cases.into_iter().chain([(Medium::Ideal, 321.0)]) {
+        let (mut simulation, round) = step_sharded_mesh(medium, 300, 20, step_time_s);
         simulation.run_for(30.0);
         let answer = &simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0];
         assert!(answer.round > round);
-        assert_eq!(answer.dropped, [], "the binding round has dropped running devices");
+        assert_eq!(answer.dropped, [], "step_time_s: {step_time_s}");
     }
 }
 
-/// No collecting site takes a record with an unchecked time, and an idle device checks its time only once it is polled.
+/// The clock polls of the committees share the radio with a round that takes most of the period anyway.
 #[test]
 #[should_panic(expected = "no round is decided within a period")]
 fn known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_inputs() {
@@ -104,10 +104,8 @@ fn known_issue_a_forward_step_holds_up_the_rounds_of_a_sharded_mesh_without_new_
     }
 }
 
-/// No device signs a record because of a step.
 #[test]
-#[should_panic(expected = "the inputs of running devices have expired")]
-fn known_issue_a_round_between_a_step_and_the_next_full_poll_drops_the_inputs_of_running_devices() {
+fn the_rounds_between_a_step_and_the_next_scheduled_one_count_the_inputs_of_running_devices() {
     let (mut simulation, _) = start_with_input();
     simulation.run_until(3.5 * PERIOD_S);
     let nodes = list_devices(&simulation);
@@ -154,8 +152,7 @@ fn known_issue_a_backward_step_within_the_tolerance_extends_the_input_of_an_abse
 
 /// The device stops, so no later record corrects the date.
 #[test]
-#[should_panic(expected = "NodeId(6) at time_s")]
-fn known_issue_a_record_with_an_unchecked_clock_does_not_age_in_a_relay() {
+fn a_record_with_an_unchecked_clock_gains_no_lifetime_in_a_relay() {
     let (mut simulation, node) = (start_settled_mesh(&limit_input_age(create_ring(7))), NodeId(6));
     let leader = simulation.find_leader(Role::RegionLeader(0));
     let relay =

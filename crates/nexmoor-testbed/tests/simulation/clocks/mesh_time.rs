@@ -1,10 +1,10 @@
 //! A minority of wrong clocks changes no device's mesh time, and so costs no cycle.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
+use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -72,6 +72,58 @@ fn wrong_clocks_around_most_of_the_council_are_still_a_minority() {
             first.time_s
         );
     }
+}
+
+/// Sends its item ahead of each request to prepare, to the same recipients, and drops the clock polls.
+struct ReplayFilter(Item);
+
+impl OutboundFilter for ReplayFilter {
+    fn filter_message(&mut self, _: Instant, _: NodeId, message: Message) -> Vec<Message> {
+        match &message {
+            Message::Routed(envelope @ Envelope { item: Item::Request(signed), trail, .. })
+                if trail.is_empty() && matches!(signed.content.body, RequestBody::Prepare { .. }) =>
+            {
+                vec![Message::Routed(Envelope { item: self.0.clone(), ..envelope.clone() }), message]
+            }
+            Message::Routed(Envelope { item: Item::Request(signed), .. })
+                if matches!(signed.content.body, RequestBody::ReadClock { .. }) =>
+            {
+                Vec::new()
+            }
+            _ => vec![message],
+        }
+    }
+}
+
+#[test]
+fn a_replayed_time_proof_lets_no_minority_of_clocks_bind_a_future_cycle() {
+    let mut simulation = start_settled_mesh(&create_grid(12));
+    let (nodes, proof) = (super::list_devices(&simulation), Arc::new(OnceLock::new()));
+    let proof_slot = proof.clone();
+    // All clocks are a period ahead for long enough to be certified, and no round binds that cycle.
+    crate::schedules::drop_items(&mut simulation, move |item| {
+        let Item::Request(signed) = item else { return matches!(item, Item::Record { .. }) };
+        let is_proof = matches!(signed.content.body, RequestBody::TimeProof(_));
+        is_proof && proof_slot.get_or_init(|| item.clone()) == item
+    });
+    inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: PERIOD_S }, &nodes, 3.0);
+    simulation.run_for(8.0);
+    crate::schedules::clear_edits(&mut simulation);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    let proposer = get_first_proposer(&simulation);
+    for node in nodes {
+        let filter = ReplayFilter(proof.get().unwrap().clone());
+        simulation.update_agent(node, |agent, _| agent.set_outbound_filter(Box::new(filter)));
+    }
+    let area = list_nearest_devices(&simulation, proposer, 56);
+    assert!(simulation.get_time_s() < 45.0);
+    step_clocks(&mut simulation, &area, PERIOD_S);
+    simulation.run_for(6.0);
+    crate::schedules::clear_edits(&mut simulation);
+    simulation.run_until(PERIOD_S + 25.0);
+    let round = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0].round;
+    let first = list_settled_answers(simulation.get_history()).find(|answer| answer.round == round).unwrap();
+    assert!(first.time_s > PERIOD_S, "the cycle was bound at {} s", first.time_s);
 }
 
 #[test]

@@ -1,11 +1,14 @@
 //! Rounds between two full polls, after devices have failed on links that carry no traffic.
 
-use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_core::{NodeId, Reason};
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{MEAN, assert_total, create_scenario, get_answer, list_ring_links, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, drop_items_if_sent, isolate_nodes, run_fresh_round};
+use crate::schedules::{
+    SETTLE_S, acknowledge_input, drop_items_if_sent, edit_messages, isolate_nodes, run_fresh_round,
+};
 
 const RING_SIZE: u32 = 20;
 
@@ -70,20 +73,60 @@ fn known_issue_an_extra_round_lists_a_device_that_has_failed_since_the_full_poll
     );
 }
 
-#[test]
-#[should_panic(expected = "records from before the cut count as presence")]
-fn known_issue_a_full_poll_counts_no_device_that_has_signed_its_record_before_a_cut() {
-    let (mut simulation, leaves) = start_mesh(40);
-    isolate_nodes(&mut simulation, &leaves[..13], SETTLE_S);
-    run_fresh_round(&mut simulation, NodeId(0));
-    simulation.run_for(2.0 * SETTLE_S);
-    isolate_nodes(&mut simulation, &leaves[..20], 1000.0);
-    simulation.run_for(SETTLE_S);
-    simulation.submit_input(NodeId(0), &[2.0]).unwrap();
+/// Gives each of `nodes` a new input, and returns whether device 0, whose client waits, then settles.
+fn settles_new_inputs(simulation: &mut Simulation, nodes: impl Iterator<Item = NodeId>) -> bool {
+    nodes.for_each(|node| simulation.submit_input(node, &[2.0]).unwrap());
+    simulation.run_for(1.0);
     simulation.update_agent(NodeId(0), |agent, now| agent.request_round(now));
     simulation.run_for(0.1);
-    assert!(
-        !simulation.wait_until(2.0 * SETTLE_S, |mesh| mesh.is_settled(NodeId(0))),
-        "records from before the cut count as presence"
-    );
+    simulation.wait_until(2.0 * SETTLE_S, |mesh| mesh.is_settled(NodeId(0)))
+}
+
+#[test]
+fn a_record_from_before_a_cut_counts_toward_no_quorum() {
+    // With the 13 earlier records, those of 20 devices would be a quorum without a sample or a full poll.
+    for input_count in [1, RING_SIZE] {
+        let (mut simulation, leaves) = start_mesh(40);
+        isolate_nodes(&mut simulation, &leaves[..13], SETTLE_S);
+        run_fresh_round(&mut simulation, NodeId(0));
+        simulation.run_for(2.0 * SETTLE_S);
+        isolate_nodes(&mut simulation, &leaves[..20], 1000.0);
+        simulation.run_for(SETTLE_S);
+        assert!(
+            !settles_new_inputs(&mut simulation, (0..input_count).map(NodeId)),
+            "input_count: {input_count}"
+        );
+        assert_eq!(get_answer(&simulation, 0, MEAN).missing, leaves[..20]);
+    }
+}
+
+#[test]
+fn the_record_of_a_suspended_device_counts_once_toward_the_quorum() {
+    let (mut simulation, leaves) = start_mesh(60);
+    let (isolated, suspended) = (&leaves[..22], &leaves[22..32]);
+    let names = suspended.iter().map(|node| node.0.to_string()).collect();
+    simulation.submit_suspension(NodeId(0), names).unwrap();
+    assert_total(&mut simulation, 0..RING_SIZE, 50.0);
+    isolate_nodes(&mut simulation, isolated, 1000.0);
+    simulation.run_for(2.0 * SETTLE_S);
+    let connected = (0..60).map(NodeId).filter(|node| !isolated.contains(node));
+    assert!(!settles_new_inputs(&mut simulation, connected));
+    assert_eq!(get_answer(&simulation, 0, MEAN).missing, isolated);
+}
+
+#[test]
+fn links_that_keep_returning_do_not_restart_the_sample() {
+    let (mut simulation, leaves) = start_mesh(40);
+    simulation.run_for(SETTLE_S);
+    // The sample gets too few answers, and only the full poll after its timeouts shows the quorum.
+    let (silent, flapping) = leaves.split_at(14);
+    edit_messages(&mut simulation, silent.iter().copied(), |message| {
+        !matches!(message, Message::Routed(Envelope { item: Item::Confirmation(_), .. }))
+    });
+    for (index, leaf) in (0..40).zip(flapping.iter().cycle()) {
+        let start_s = simulation.get_time_s() + 1.5 * f64::from(index);
+        simulation.inject_fault(&Fault::new(FaultKind::Crash, [leaf.0], start_s, start_s + 4.0)).unwrap();
+    }
+    simulation.run_for(5.0);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
 }

@@ -111,8 +111,7 @@ fn a_clock_that_is_behind_costs_one_round_and_no_cycle() {
 
 /// Most clocks around the device are ahead too, and its clock polls are lost.
 #[test]
-#[should_panic(expected = "a binding round lacks an input that was acknowledged before")]
-fn known_issue_a_device_whose_mesh_time_is_ahead_is_polled_early() {
+fn an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle() {
     let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second))).chain([
         (6, 7),
         (7, 8),

@@ -1,11 +1,11 @@
 //! A binding round counts the last reading of the window, also of a device that reports outside the window.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_core::{Mesh, NodeId};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
@@ -16,7 +16,7 @@ use super::super::{
     MEAN, PERIOD_S, WINDOW_S, create_regions, create_ring, find_ordinary_device, generate_with,
     has_binding_answers, start_settled_mesh,
 };
-use crate::schedules::{SETTLE_S, clear_edits, drop_items, inject_fault, observe_messages};
+use crate::schedules::{SETTLE_S, clear_edits, drop_items, edit_messages, inject_fault, observe_messages};
 use crate::support::build_mesh;
 
 /// Waits for the binding round, and returns the first field of the input of `device` that it counts.
@@ -52,17 +52,23 @@ fn the_rate_limit_of_a_fast_sensor_delays_no_reading_past_the_window() {
     }
 }
 
+/// Returns a settled mesh with shards, an ordinary device without a scheduled reading in the second cycle, and its
+/// collecting leader.
+fn start_shards() -> (Simulation, NodeId, NodeId) {
+    let mut scenario = create_shards();
+    let planned = Simulation::new(&scenario, 1).unwrap();
+    let (shard, members) = select_shard(&planned);
+    let device =
+        *planned.get_mesh().get_zone_nodes(shard).iter().find(|node| !members.contains(node)).unwrap();
+    scenario.readings.retain(|reading| reading.cycle == 0 || reading.node != device);
+    (start_settled_mesh(&scenario), device, members[0])
+}
+
 #[test]
 fn a_record_from_before_the_cycle_does_not_answer_its_poll() {
     // The record is in a batch, in the collecting leader's pool, or on its way when the window starts.
     for lead_s in [1.0, 0.3, 0.02] {
-        let mut scenario = create_shards();
-        let planned = Simulation::new(&scenario, 1).unwrap();
-        let (shard, members) = select_shard(&planned);
-        let device =
-            *planned.get_mesh().get_zone_nodes(shard).iter().find(|node| !members.contains(node)).unwrap();
-        scenario.readings.retain(|reading| reading.cycle == 0 || reading.node != device);
-        let mut simulation = start_settled_mesh(&scenario);
+        let (mut simulation, device, _) = start_shards();
         simulation.run_until(PERIOD_S - lead_s);
         simulation.submit_input(device, &[3.0]).unwrap();
         simulation.run_until(PERIOD_S + 1.5);
@@ -76,6 +82,45 @@ fn a_record_from_before_the_cycle_does_not_answer_its_poll() {
         clear_edits(&mut simulation);
         assert_eq!(wait_for_counted_value(&mut simulation, device), 4.0, "lead_s: {lead_s}");
     }
+}
+
+#[test]
+fn the_record_of_a_boot_before_the_cycle_makes_no_device_present() {
+    let (mut simulation, device, _) = start_shards();
+    simulation.run_until(PERIOD_S - 6.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[device], 0.1);
+    simulation.run_for(0.1001);
+    // The boot's record reaches the leader only in the window, and its successors are lost.
+    let (boot_record, is_delayed) = (OnceLock::new(), Arc::new(AtomicBool::new(true)));
+    let is_held = is_delayed.clone();
+    let nodes = simulation.get_mesh().get_nodes();
+    edit_messages(&mut simulation, nodes, move |message| match message {
+        Message::Routed(Envelope { item: Item::Record { record, .. }, .. })
+            if record.content.node == device =>
+        {
+            *record = boot_record.get_or_init(|| record.clone()).clone();
+            !is_held.load(Ordering::Relaxed)
+        }
+        _ => true,
+    });
+    simulation.run_until(PERIOD_S + 3.5);
+    is_delayed.store(false, Ordering::Relaxed);
+    simulation.submit_input(device, &[4.0]).unwrap();
+    wait_for_counted_value(&mut simulation, NodeId(0));
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[MEAN].absent, [device]);
+}
+
+#[test]
+fn a_further_reading_counts_although_its_collecting_leader_restarts_after_the_receipt() {
+    let (mut simulation, device, leader) = start_shards();
+    // The storing leader has the first reading from the early batch.
+    for (time_s, value) in [(0.2, 3.0), (WINDOW_S - 0.8, 4.0)] {
+        simulation.run_until(PERIOD_S + time_s);
+        simulation.submit_input(device, &[value]).unwrap();
+    }
+    simulation.run_for(0.7);
+    inject_fault(&mut simulation, FaultKind::Crash, &[leader], 0.1);
+    assert_eq!(wait_for_counted_value(&mut simulation, device), 4.0);
 }
 
 /// Returns a collecting leader whose site has its region's storing leader as a later member, and that member.
@@ -101,11 +146,15 @@ fn a_storing_leader_in_a_collecting_site_takes_the_signed_record_of_that_sites_l
     assert!(!cases.is_empty(), "no ring has overlapping leaders");
     for (scenario, (device, storing_leader)) in cases {
         let mut simulation = start_settled_mesh(&scenario);
-        // A record keeps its signature while the clock of its restarted device is unchecked.
         simulation.run_until(PERIOD_S + 1.0);
         let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
         inject_fault(&mut simulation, FaultKind::Crash, &nodes, 1.0);
         simulation.run_for(1.01);
+        // A leader whose site does not sign passes its own record on with the signature.
+        edit_messages(&mut simulation, [device], |message| {
+            !matches!(message, Message::Routed(Envelope { item: Item::Request(signed), .. })
+                if matches!(signed.content.body, RequestBody::SignShardBatch { .. }))
+        });
         let return_count = Arc::new(AtomicUsize::new(0));
         let counter = return_count.clone();
         observe_messages(&mut simulation, [storing_leader], move |message| {
