@@ -49,6 +49,14 @@ impl From<rusqlite::Error> for LedgerError {
         match error.sqlite_error_code() {
             Some(ErrorCode::DatabaseBusy) => Self::Locked,
             Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => Self::Oversized,
+            Some(
+                ErrorCode::CannotOpen
+                | ErrorCode::SystemIoFailure
+                | ErrorCode::PermissionDenied
+                | ErrorCode::ReadOnly
+                | ErrorCode::DiskFull
+                | ErrorCode::FileLockingProtocolFailed,
+            ) => Self::Storage(error.to_string()),
             _ => Self::Database(error.to_string()),
         }
     }

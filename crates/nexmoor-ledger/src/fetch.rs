@@ -124,7 +124,9 @@ impl PartFetch {
                             self.unfinished_copy.take().into_iter().chain([bytes]).max_by_key(Vec::len)
                     }
                 },
-                Err(error @ (LedgerError::Setting(_) | LedgerError::Database(_))) => return Err(error),
+                Err(
+                    error @ (LedgerError::Setting(_) | LedgerError::Database(_) | LedgerError::Storage(_)),
+                ) => return Err(error),
                 Err(error) => {
                     self.last_error = Some(format!("the copy from device {holder} was refused: {error}"))
                 }

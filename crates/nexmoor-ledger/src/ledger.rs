@@ -86,10 +86,15 @@ fn insert_record(connection: &Connection, record: &CycleRecord) -> rusqlite::Res
 
 impl Ledger {
     pub(crate) fn open(path: &Path, is_writable: bool, lock_timeout: Duration) -> Result<Self, LedgerError> {
-        let connection = open_connection(path, is_writable, lock_timeout).map_err(|error| match error {
-            LedgerError::Locked => error,
-            LedgerError::Database(cause) => LedgerError::Open { path: path.into(), cause },
-            error => LedgerError::Open { path: path.into(), cause: error.to_string() },
+        let connection = open_connection(path, is_writable, lock_timeout).map_err(|error| {
+            let (path, is_transient) = (path.into(), error.is_transient());
+            match error {
+                LedgerError::Locked => error,
+                LedgerError::Database(cause) | LedgerError::Storage(cause) => {
+                    LedgerError::Open { path, cause, is_transient }
+                }
+                error => LedgerError::Open { path, cause: error.to_string(), is_transient },
+            }
         })?;
         let format_version = read_format_version(&connection)?;
         Ok(Self {

@@ -60,7 +60,7 @@ pub use self::writer::list_pending_cycles;
 #[allow(missing_docs)]
 pub enum LedgerError {
     #[error("cannot open the ledger {}: {cause}", path.display())]
-    Open { path: PathBuf, cause: String },
+    Open { path: PathBuf, cause: String, is_transient: bool },
     #[error("the ledger belongs to another mesh than the {0}")]
     OtherMesh(&'static str),
     #[error(
@@ -74,6 +74,9 @@ pub enum LedgerError {
     Invalid(String),
     #[error("the ledger cannot be read or written: {0}")]
     Database(String),
+    /// The operating system has failed an access, which says nothing about the file's content.
+    #[error("the ledger cannot be read or written: {0}")]
+    Storage(String),
     #[error("another program has locked the ledger")]
     Locked,
     #[error(
@@ -93,6 +96,14 @@ pub enum LedgerError {
 }
 
 impl LedgerError {
+    /// Returns whether the same access to the same content may succeed later.
+    fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Locked | Self::Storage(_) | Self::System(_) | Self::Open { is_transient: true, .. }
+        )
+    }
+
     /// Returns the start of the message, which may quote a stored value of any length.
     fn format_failure(&self) -> String {
         const MAX_CHARACTER_COUNT: usize = 500;

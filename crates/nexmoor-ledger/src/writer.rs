@@ -36,6 +36,8 @@ pub(crate) struct LedgerWriter {
     manifests: BTreeMap<u32, Arc<LedgerManifest>>,
     /// The recent cycles of the file when it was last read, with their rounds.
     rounds: BTreeMap<u64, Option<u64>>,
+    /// The pending cycles whose files could not be read, with the calls of [`Self::update_file`] until the next attempt.
+    unreadable_cycles: BTreeMap<u64, u32>,
     /// A cycle that is on no disk yet.
     unsaved_cycle: Option<CycleRecord>,
     unsaved_reports: Vec<VerifiedReport>,
@@ -91,6 +93,7 @@ impl LedgerWriter {
             log_id: None,
             manifests: BTreeMap::new(),
             rounds: BTreeMap::new(),
+            unreadable_cycles: BTreeMap::new(),
             unsaved_cycle: None,
             unsaved_reports: Vec::new(),
             unsaved_progress: None,
@@ -135,7 +138,9 @@ impl LedgerWriter {
 
     /// Returns the recent cycles that are on disk, with their rounds where those are known.
     pub fn list_saved_cycles(&self) -> BTreeMap<u64, Option<u64>> {
-        self.list_pending_cycles().map(|cycle| (cycle, None)).chain(self.rounds.clone()).collect()
+        let readable_cycles =
+            self.list_pending_cycles().filter(|cycle| !self.unreadable_cycles.contains_key(cycle));
+        readable_cycles.map(|cycle| (cycle, None)).chain(self.rounds.clone()).collect()
     }
 
     /// Returns the recent cycles of the file with their rounds, or `None` while it cannot be written.
@@ -207,33 +212,42 @@ impl LedgerWriter {
         Ok(())
     }
 
-    /// Moves a pending cycle into `ledger`. A file that is damaged or of another mesh is renamed and kept.
-    fn move_pending_cycle(&self, ledger: &mut Ledger, cycle: u64) -> Result<RecorderEvent, LedgerError> {
-        let path = self.get_pending_path(cycle);
+    /// Moves a pending cycle into `ledger`. A file that is damaged or of another mesh is renamed and kept. One that
+    /// cannot be read now stays for a later attempt, and its cycle is also fetched again.
+    fn move_pending_cycle(
+        &mut self,
+        ledger: &mut Ledger,
+        cycle: u64,
+    ) -> Result<Option<RecorderEvent>, LedgerError> {
+        let (path, was_readable) =
+            (self.get_pending_path(cycle), self.unreadable_cycles.remove(&cycle).is_none());
         let read_file = |mut pending: Ledger| Ok((pending.read_log_id()?, pending.read_record(cycle)?));
         let mut insert_cycle = |log_id: Option<String>, record: &CycleRecord| {
             ledger.insert_manifest(&record.manifest)?;
             log_id.iter().try_for_each(|log_id| ledger.bind_log(log_id))?;
             ledger.insert_cycle(record)
         };
-        let error = match Ledger::open_for_reading(&path).and_then(read_file) {
+        let error = match Ledger::open(&path, false, LOCK_TIMEOUT).and_then(read_file) {
             Ok((log_id, record)) => match insert_cycle(log_id, &record) {
                 Ok(()) => {
                     // Another recorder may have removed the file, and the directory may hold further ones.
                     let _ = (fs::remove_file(&path), fs::remove_dir(&self.pending_directory));
-                    return Ok(RecorderEvent::Recorded(record.row));
+                    return Ok(Some(RecorderEvent::Recorded(record.row)));
                 }
                 Err(error) if is_foreign(&error) => error,
                 Err(error) => return Err(error),
             },
+            Err(error) if error.is_transient() => {
+                self.unreadable_cycles.insert(cycle, RETRY_CALL_COUNT);
+                let cause = format!("{} will be read again: {error}", path.display());
+                return Ok(was_readable.then_some(RecorderEvent::Delayed { cycle, cause }));
+            }
             Err(error) => error,
         };
         let rejected_path = path.with_added_extension("rejected");
         fs::rename(&path, &rejected_path)?;
-        Ok(RecorderEvent::Delayed {
-            cycle,
-            cause: format!("{} was refused: {error}", rejected_path.display()),
-        })
+        let cause = format!("{} was refused: {error}", rejected_path.display());
+        Ok(Some(RecorderEvent::Delayed { cycle, cause }))
     }
 
     fn update_file(
@@ -261,12 +275,15 @@ impl LedgerWriter {
             events.push_back(RecorderEvent::FileReplaced);
             self.has_lost_reports = true;
         }
-        let event = match (&self.unsaved_cycle, self.list_pending_cycles().min()) {
+        self.unreadable_cycles.values_mut().for_each(|countdown| *countdown = countdown.saturating_sub(1));
+        let is_due = |cycle: &u64| self.unreadable_cycles.get(cycle).is_none_or(|countdown| *countdown == 0);
+        let due_cycle = self.list_pending_cycles().filter(is_due).min();
+        let event = match (&self.unsaved_cycle, due_cycle) {
             (Some(record), _) => {
                 ledger.insert_cycle(record)?;
                 self.unsaved_cycle.take().map(|record| RecorderEvent::Recorded(record.row))
             }
-            (None, Some(cycle)) => Some(self.move_pending_cycle(&mut ledger, cycle)?),
+            (None, Some(cycle)) => self.move_pending_cycle(&mut ledger, cycle)?,
             (None, None) => None,
         };
         if let Some(RecorderEvent::Recorded(row)) = &event {

@@ -129,3 +129,27 @@ fn a_ledger_continues_under_another_manifest_with_the_same_version() {
     };
     assert_eq!(file.export_column(&options, "device"), ["0"]);
 }
+
+#[test]
+fn a_pending_cycle_survives_a_read_error_and_blocks_no_other() {
+    let (mut simulation, file) = record_first_cycle();
+    let other_program = Connection::open(&file.path).unwrap();
+    other_program.execute_batch("BEGIN; SELECT * FROM devices").unwrap();
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 59.0);
+    drop(other_program);
+    let cycle = list_pending_cycles(&file.path, &(0.0..f64::MAX)).into_iter().min().unwrap();
+    let pending_path = file.path.with_added_extension("pending").join(format!("{cycle}.sqlite"));
+    let [moved_path, target_path] = ["moved", "target"].map(|name| file.path.with_file_name(name));
+    // Unlike permissions, a dangling link also stops root.
+    fs::rename(&pending_path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(&target_path, &pending_path).unwrap();
+    let mut recorder = file.create_recorder();
+    let mut count_recorded_cycles = || {
+        (0..30)
+            .for_each(|_| assert!(recorder.advance_recording(&mut StoppedAgent, &build_registry()).is_err()));
+        file.verify_against(&simulation).unwrap().valid_cycle_count
+    };
+    assert_eq!(count_recorded_cycles(), 2);
+    fs::rename(&moved_path, &target_path).unwrap();
+    assert_eq!(count_recorded_cycles(), 3);
+}

@@ -1,5 +1,6 @@
 //! The devices' health reports and the critical paths, from a fault in the simulator to the ledger's views.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
@@ -8,6 +9,7 @@ use nexmoor_core::wire::PartKey;
 use nexmoor_ledger::{CycleExplanation, CycleOutcome, ExportOptions, Grouping, export_links, format_metrics};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
 
 use crate::simulated_agent::{SimulatedAgent, invert_bit};
@@ -219,4 +221,32 @@ fn a_link_that_has_not_connected_is_failed_only_after_a_period() {
         links[2].condition
     });
     assert_eq!(conditions, [LinkCondition::Good, LinkCondition::Failed]);
+}
+
+/// See `journal/bugs/monitoring/K105.md`.
+#[test]
+#[should_panic(expected = "the slowest device is not traced")]
+fn known_issue_a_cycle_lasts_longer_than_its_critical_path_on_lossy_links() {
+    let options = GenerateOptions { cycle_duration_s: PERIOD_S, input_window_s: 2.0, ..build_options(25, 4) };
+    let scenario =
+        generate_scenario(&GenerateOptions { delay_ms: Some(100.0), loss: Some(0.2), ..options }).unwrap();
+    let (mut simulation, ledger) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let mut recorder = ledger.create_recorder();
+    for index in 0..4 {
+        let start_s = f64::from(index) * PERIOD_S;
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, start_s + PERIOD_S - 1.0);
+        let mut times_s = BTreeMap::new();
+        for event in simulation.get_history() {
+            if let HistoryEvent::Answer(answer) = event
+                && answer.is_settled()
+                && answer.binding_cycle.is_some()
+                && answer.time_s > start_s + scenario.get_input_window_s()
+            {
+                times_s.entry((answer.node, answer.stage_index)).or_insert(answer.time_s - start_s);
+            }
+        }
+        let last_s = times_s.into_values().reduce(f64::max).unwrap() - scenario.get_input_window_s();
+        let duration_s = explain_latest_cycle(&ledger).duration_s.unwrap();
+        assert!(last_s < duration_s + 0.01, "the slowest device is not traced: {last_s} s, {duration_s} s");
+    }
 }

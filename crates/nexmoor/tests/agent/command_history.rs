@@ -253,3 +253,19 @@ async fn drop_parameters_without_an_agent_drops_the_quota() {
     let quota = agents[0].wait_for_fresh_answer().await.parameters["quota_m3"];
     assert_eq!(quota, None, "the dropped quota stays");
 }
+
+#[tokio::test]
+async fn a_complete_list_of_devices_keeps_the_ignored_inputs() {
+    let mesh = TestMesh::new(4);
+    let agents = start_mesh(&mesh).await;
+    for (command, expected) in [
+        ("ignore-input 0 moisture", json!(["0:moisture"])),
+        ("suspend 2", json!([2, "0:moisture"])),
+        ("suspend --replace 3", json!([3, "0:moisture"])),
+        ("resume --all", json!(["0:moisture"])),
+    ] {
+        acknowledge_command(&mesh, &agents[0], command, "daily");
+        let status = agents[0].client.get_status().await.unwrap();
+        assert_eq!(json!(status.operator.decided_suspension), expected, "{command}");
+    }
+}

@@ -37,7 +37,7 @@ pub(super) struct Arguments {
     /// For `suspend`: make these devices the complete list, as after an epoch
     #[arg(long)]
     replace: bool,
-    /// For `resume`: sign the empty list, as after an epoch
+    /// For `resume`: resume every device, as after an epoch
     #[arg(long, conflicts_with_all = ["devices", "farms", "replace"])]
     all: bool,
     /// daily.key or operator.key from `nexmoor plan`. The key is not sent
@@ -117,7 +117,12 @@ pub(super) fn run_command(
         let devices = client.get_mesh().await?.devices;
         let selected = select_devices(&arguments, &devices)?;
         let edit_list = |manifest_version, decided: &[DeviceName]| {
-            let previous = BTreeSet::from_iter(decided.iter().cloned());
+            // A complete list of devices ends no `ignore-input`.
+            let is_ignored_input =
+                |name: &DeviceName| name.0.contains(':') && devices.iter().all(|device| device.name != *name);
+            let previous = BTreeSet::from_iter(
+                decided.iter().filter(|name| !is_complete || is_ignored_input(name)).cloned(),
+            );
             let names = match change {
                 Change::Suspend => &previous | &selected,
                 Change::Resume => &previous - &selected,
@@ -135,7 +140,9 @@ pub(super) fn run_command(
         let listed = Vec::from_iter(selected.iter().map(ToString::to_string));
         let (report, suspended) = match command {
             Some(command) => (client.submit_command(command).await?, listed),
-            None if is_complete => (client.set_suspension(&key, &listed).await?, listed),
+            None if is_complete && status.operator.decided_suspension.is_none() => {
+                (client.set_suspension(&key, &listed).await?, listed)
+            }
             None => client.update_suspension(&key, edit_list).await?,
         };
         Ok(Summary { report, suspended: suspended.into_iter().map(DeviceName).collect() })
