@@ -126,17 +126,25 @@ class ReportQueue:
             logger.error("the meter shows %s m3 in cycle %s, so that water is not billed", volume_m3, cycle)
             return
         self.reports[claim_id] = Report(volume_m3, cycle, read_boot_clock() - age_s)
+        self.write_report(f"{claim_id}.json", self.reports[claim_id])
+
+    def write_report(self, name: str, report: Report) -> bool:
+        """Returns whether the file `name` holds `report`."""
         try:
             self.directory.mkdir(exist_ok=True)
-            with (self.directory / f"{claim_id}.json").open("w") as file:
-                json.dump([volume_m3, cycle, time.time() - age_s], file)
+            with (self.directory / name).open("w") as file:
+                json.dump(
+                    [report.volume_m3, report.cycle, time.time() - (read_boot_clock() - report.boot_s)], file
+                )
                 file.flush()
                 os.fsync(file)
         except OSError as error:
-            logger.warning("the report of %s m3 is kept only in memory: %s", volume_m3, error)
+            logger.warning("the report of %s m3 cannot be written: %s", report.volume_m3, error)
+            return False
+        return True
 
     def send_reports(self, agent: nexmoor.Agent) -> None:
-        """Raises NexmoorError if a report remains."""
+        """Raises NexmoorError if a report remains. A refused one moves to a `.refused` file for the operator."""
         for claim_id, (volume_m3, cycle, boot_s) in list(self.reports.items()):
             age_s = read_boot_clock() - boot_s if cycle is None else None
             try:
@@ -144,7 +152,10 @@ class ReportQueue:
             except nexmoor.RefusedError as error:
                 if error.status not in (HTTPStatus.CONFLICT, HTTPStatus.UNPROCESSABLE_ENTITY):
                     raise
-                logger.error("the report of %s m3 in cycle %s was refused: %s", volume_m3, cycle, error)
+                name = f"{claim_id}.refused"
+                logger.error("%s m3 in cycle %s are not billed, see %s: %s", volume_m3, cycle, name, error)
+                if not self.write_report(name, self.reports[claim_id]):
+                    continue
             del self.reports[claim_id]
             with contextlib.suppress(OSError):
                 (self.directory / f"{claim_id}.json").unlink()

@@ -1,5 +1,7 @@
 """The valve example under scripted faults, in virtual time. test_claims.py runs it on real agents."""
 
+import json
+
 import pytest
 import valve_controller
 from scripted_site import ScriptedSite
@@ -264,3 +266,21 @@ def test_a_hung_agent_causes_outage_water_in_every_cycle(site, period_s):
     site.run_until(101_400, (100_105, {"is_agent_hung": True}), outage_m3=2.0)
     end_cycle = 101_400 // period_s
     assert [cycle for cycle, _ in site.deliveries[-10:]] == list(range(end_cycle - 10, end_cycle))
+
+
+@pytest.mark.parametrize(
+    "status, code", [(422, "invalid_report"), (422, "unknown_claim"), (409, "conflicting_report")]
+)
+def test_a_refused_report_stays_on_the_disk_and_is_not_sent_again(site, status, code):
+    calls = []
+
+    def refuse_report(claim_id, *_arguments, **_options):
+        calls.append(claim_id)
+        raise nexmoor.RefusedError("refused", status, code, None)
+
+    site.report_delivery = refuse_report
+    valve_controller.ReportQueue(site.report_directory).add_report("claim", 2.5, 1001)
+    for _ in range(2):
+        valve_controller.ReportQueue(site.report_directory).send_reports(site)
+    files = {path.name: json.loads(path.read_text())[:2] for path in site.report_directory.iterdir()}
+    assert (files, calls) == ({"claim.refused": [2.5, 1001]}, ["claim"])
