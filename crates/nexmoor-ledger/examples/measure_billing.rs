@@ -6,6 +6,7 @@
 //! end of its cycle. With `none`, there is only the recorder. `stop` stops the recorder during the given cycles, and `cut`
 //! cuts off the farm that is farthest from it, whose valves then report outage water.
 
+#[allow(dead_code)]
 #[path = "../tests/ledger/simulated_agent.rs"]
 mod simulated_agent;
 
@@ -15,11 +16,14 @@ use std::path::Path;
 use std::task::Poll;
 use std::time::Duration;
 
+use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::NodeId;
+use nexmoor_core::archive::PartStatus;
 use nexmoor_core::crypto::Digest;
 use nexmoor_core::delivery::DeliveryTime;
 use nexmoor_core::manifest::PathSearch;
-use nexmoor_ledger::{Ledger, Recorder, verify_ledger};
+use nexmoor_core::wire::PartKey;
+use nexmoor_ledger::{ArchiveSource, Ledger, LedgerError, POLL_INTERVAL, Recorder, verify_ledger};
 use nexmoor_testbed::check::{CheckOptions, check_history};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::scenario::Scenario;
@@ -32,6 +36,56 @@ const CHECKS_PER_CYCLE: usize = 3;
 
 /// By cycle and device.
 type Deliveries = BTreeMap<u64, BTreeMap<NodeId, f64>>;
+
+/// By the kind of part: how many have failed, how many have arrived, and their bytes.
+type PartCounts = BTreeMap<&'static str, [usize; 3]>;
+
+struct CountingSource<'a> {
+    agent: SimulatedAgent<'a>,
+    counts: &'a mut PartCounts,
+}
+
+impl ArchiveSource for CountingSource<'_> {
+    fn read_archive(&mut self) -> Result<ArchiveReport, LedgerError> {
+        self.agent.read_archive()
+    }
+
+    fn read_manifest(&mut self) -> Result<Vec<u8>, LedgerError> {
+        self.agent.read_manifest()
+    }
+
+    fn poll_part(&mut self, holder: &str, key: PartKey) -> Result<PartStatus, LedgerError> {
+        let kind = match key.region {
+            None => "certificates",
+            Some(region) if self.agent.simulation.get_mesh().has_zone(region) => "tables",
+            Some(PartKey::REPORT_INDEX_REGION) => "indexes",
+            Some(PartKey::HISTORY_REGION) => "histories",
+            Some(PartKey::HEALTH_REGION | PartKey::HEALTH_PAGE_REGION | PartKey::STEP_REGION) => "health",
+            Some(_) => "reports",
+        };
+        let (status, [failure_count, part_count, byte_count]) =
+            (self.agent.poll_part(holder, key)?, self.counts.entry(kind).or_default());
+        match &status {
+            PartStatus::Pending => {}
+            PartStatus::Unavailable => *failure_count += usize::from(holder != self.agent.node.0.to_string()),
+            PartStatus::Complete(bytes) => {
+                (*part_count, *byte_count) = (*part_count + 1, *byte_count + bytes.len())
+            }
+        }
+        Ok(status)
+    }
+}
+
+impl CountingSource<'_> {
+    fn record_until(&mut self, recorder: &mut Recorder, end_s: f64) -> Result<(), LedgerError> {
+        let registry = nexmoor_processors::build_registry();
+        while self.agent.simulation.get_time_s() < end_s {
+            recorder.advance_recording(self, &registry)?;
+            self.agent.simulation.run_for(POLL_INTERVAL.as_secs_f64());
+        }
+        Ok(())
+    }
+}
 
 /// Returns a number from 0 to 1.
 fn draw_fraction(purpose: &str, node: NodeId, cycle: u64) -> f64 {
@@ -126,11 +180,13 @@ fn main() -> Result<(), Box<dyn Error>> {
             true => None,
             false => Some(recorder.map_or_else(|| Recorder::open(&path), Ok)?),
         };
+        let mut part_counts = PartCounts::new();
         for step in 0..STEPS_PER_CYCLE {
             let end_s = (index as f64 + (step + 1) as f64 / STEPS_PER_CYCLE as f64) * period_s - 1.0;
             match &mut recorder {
                 Some(recorder) => {
-                    _ = SimulatedAgent::new(&mut simulation, office).record_until(recorder, end_s)
+                    let agent = SimulatedAgent::new(&mut simulation, office);
+                    CountingSource { agent, counts: &mut part_counts }.record_until(recorder, end_s)?
                 }
                 None => simulation.run_until(end_s),
             }
@@ -157,6 +213,13 @@ fn main() -> Result<(), Box<dyn Error>> {
                 .max()
                 .unwrap_or(0),
         );
+        let archive_bytes =
+            mesh.get_nodes().filter_map(|node| Some(simulation.get_agent(node)?.count_archive_bytes()));
+        println!(
+            "  {} rounds recorded; the fullest archive has {}; failed parts, parts and bytes: {part_counts:?}",
+            Ledger::open_for_reading(&path)?.list_cycles(0.0..f64::MAX)?.len(),
+            archive_bytes.max().unwrap_or(0),
+        );
     }
     println!(
         "deliveries by the percentage of a cycle from the end of their own until they were billed: {lag_counts:?}"
@@ -175,8 +238,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (manifest, registry) =
         (simulation.get_plan().signed_manifest.get_bytes().to_vec(), nexmoor_processors::build_registry());
     let start = std::time::Instant::now();
-    let verification =
+    let mut verification =
         verify_ledger(&mut Ledger::open_for_reading(&path)?, manifest, &registry, &(0.0..f64::MAX))?;
-    println!("{verification:?} in {:.2?}", start.elapsed());
+    let device_count = std::mem::take(&mut verification.missing_reports.devices).len();
+    println!("{verification:?} and {device_count} devices with missing reports, in {:.2?}", start.elapsed());
     Ok(())
 }
