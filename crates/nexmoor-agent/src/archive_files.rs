@@ -2,6 +2,7 @@
 //!
 //! `archive.log`, `reports.log` and `history.log` are appended to. Each replaces its `.old` once it alone holds all that
 //! the agent keeps, which bounds both. `archive.manifest.N` holds a manifest that the agent keeps, or one of the latest [`MAX_MANIFEST_COUNT`].
+//! `archive.rounds/CYCLE` holds a round that has left the agent's memory.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -14,7 +15,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nexmoor_core::Agent;
-use nexmoor_core::archive::{ArchiveWrite, LogKind, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive};
+use nexmoor_core::archive::{
+    ArchiveWrite, LogKind, MAX_ARCHIVE_BYTES, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive,
+};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, SignedManifest};
 use tokio::sync::mpsc;
@@ -23,6 +26,7 @@ use tracing::{info, warn};
 use crate::types::Problem;
 
 const MANIFEST_PREFIX: &str = "archive.manifest.";
+const ROUND_DIRECTORY: &str = "archive.rounds";
 /// The free space that a write must leave, so that the state's slots can still grow to their limit.
 const RESERVED_BYTES: u64 = 7 << 20;
 
@@ -40,6 +44,14 @@ pub(crate) fn check_free_space(directory: &Path, byte_count: u64) -> io::Result<
     Ok(())
 }
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What the thread has finished.
+enum FileResult {
+    Restored(StoredArchive),
+    Written,
+    /// The cycle and the content of an old round.
+    Read(u64, Vec<u8>),
+}
 
 struct ArchiveFiles {
     directory: PathBuf,
@@ -68,6 +80,10 @@ fn get_max_log_bytes(kind: LogKind) -> usize {
 
 fn format_manifest_name(index: usize) -> String {
     format!("{MANIFEST_PREFIX}{index}")
+}
+
+fn format_round_name(cycle: u64) -> String {
+    format!("{ROUND_DIRECTORY}/{cycle}")
 }
 
 /// Returns the manifest with `version` from the archive in `directory`.
@@ -114,6 +130,20 @@ impl ArchiveFiles {
         self.directory.read_dir()?.filter_map(|entry| entry.map(parse_index).transpose()).collect()
     }
 
+    fn list_old_rounds(&self) -> Vec<(u64, usize)> {
+        let read_entry = |entry: fs::DirEntry| {
+            Some((entry.file_name().to_str()?.parse().ok()?, entry.metadata().ok()?.len() as usize))
+        };
+        self.directory
+            .join(ROUND_DIRECTORY)
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(read_entry)
+            .collect()
+    }
+
     fn read_archive(&self) -> StoredArchive {
         let read_manifest = |index| self.read_manifest(index);
         StoredArchive {
@@ -127,18 +157,20 @@ impl ArchiveFiles {
                 .flat_map(read_manifest)
                 .map(Arc::new)
                 .collect(),
+            old_rounds: self.list_old_rounds(),
         }
     }
 
     /// Durably writes `bytes` to the file `name`, which is opened with `options`.
     fn write_file(&self, name: &str, options: &mut OpenOptions, bytes: &[u8]) -> io::Result<()> {
         check_free_space(&self.directory, bytes.len() as u64)?;
-        let mut file = options.create(true).mode(0o600).open(self.directory.join(name))?;
+        let path = self.directory.join(name);
+        let mut file = options.create(true).mode(0o600).open(&path)?;
         let previous_bytes = file.metadata()?.len();
         file.write_all(bytes)
             .and_then(|()| file.sync_data())
             .inspect_err(|_| drop(file.set_len(previous_bytes)))?;
-        if previous_bytes == 0 { File::open(&self.directory)?.sync_all() } else { Ok(()) }
+        if previous_bytes == 0 { File::open(path.with_file_name("."))?.sync_all() } else { Ok(()) }
     }
 
     fn perform_write(&mut self, write: &ArchiveWrite) -> io::Result<()> {
@@ -176,6 +208,19 @@ impl ArchiveFiles {
                 let name = format_manifest_name(free_index.unwrap_or(indexes.len()));
                 self.write_file(&name, OpenOptions::new().write(true).truncate(true), manifest.get_bytes())
             }
+            ArchiveWrite::OldRound { cycle, bytes, removed_cycles } => {
+                // A file that remains is listed again after the next start.
+                for removed_cycle in removed_cycles {
+                    let _ = fs::remove_file(self.directory.join(format_round_name(*removed_cycle)));
+                }
+                fs::create_dir_all(self.directory.join(ROUND_DIRECTORY))?;
+                self.write_file(
+                    &format_round_name(*cycle),
+                    OpenOptions::new().write(true).truncate(true),
+                    bytes,
+                )
+            }
+            ArchiveWrite::ReadOldRound(_) => Ok(()),
         }
     }
 
@@ -184,14 +229,20 @@ impl ArchiveFiles {
     fn run_thread(
         mut self,
         mut writes: mpsc::UnboundedReceiver<ArchiveWrite>,
-        results: &mpsc::UnboundedSender<Option<StoredArchive>>,
+        results: &mpsc::UnboundedSender<FileResult>,
     ) {
-        let _ = results.send(Some(self.read_archive()));
+        let _ = results.send(FileResult::Restored(self.read_archive()));
         let mut unsaved_manifest = None;
         while let Some(write) = writes.blocking_recv() {
             let mut result = Ok(());
-            if matches!(write, ArchiveWrite::Manifest(_)) {
+            if let ArchiveWrite::ReadOldRound(cycle) = write {
+                let bytes = self.read_file(&format_round_name(cycle), MAX_ARCHIVE_BYTES);
+                let _ = results.send(FileResult::Read(cycle, bytes));
+                continue;
+            } else if matches!(write, ArchiveWrite::Manifest(_)) {
                 unsaved_manifest = Some(write);
+            } else if matches!(write, ArchiveWrite::OldRound { .. }) {
+                result = self.perform_write(&write);
             } else {
                 while let Err(error) = self.perform_write(&write) {
                     report_result(&self.has_failed, Err(error));
@@ -206,7 +257,7 @@ impl ArchiveFiles {
                 unsaved_manifest = result.is_err().then_some(write);
             }
             report_result(&self.has_failed, result);
-            let _ = results.send(None);
+            let _ = results.send(FileResult::Written);
         }
     }
 }
@@ -225,8 +276,7 @@ fn report_result(has_failed: &AtomicBool, result: io::Result<()>) {
 /// At most one request is outstanding, which bounds both channels. Later changes wait in the agent's own archive.
 pub(crate) struct ArchiveWriter {
     writes: mpsc::UnboundedSender<ArchiveWrite>,
-    /// The stored archive, and then `None` for each finished write.
-    results: mpsc::UnboundedReceiver<Option<StoredArchive>>,
+    results: mpsc::UnboundedReceiver<FileResult>,
     is_busy: bool,
     min_version: Arc<AtomicU32>,
     has_failed: Arc<AtomicBool>,
@@ -257,13 +307,26 @@ impl ArchiveWriter {
         })
     }
 
-    /// Returns the stored archive once that has been read, and notes the end of a write.
-    pub fn poll_results(&mut self, context: &mut Context<'_>) -> Option<StoredArchive> {
-        let mut archive = None;
-        while let Poll::Ready(Some(stored)) = self.results.poll_recv(context) {
-            (self.is_busy, archive) = (false, archive.or(stored));
+    /// Passes what has been read to `agent`, and notes the end of a write. Returns whether the stored archive has been restored.
+    pub fn poll_results(
+        &mut self,
+        context: &mut Context<'_>,
+        agent: &mut Agent,
+        now: nexmoor_core::Instant,
+    ) -> bool {
+        let mut is_restored = false;
+        while let Poll::Ready(Some(result)) = self.results.poll_recv(context) {
+            self.is_busy = false;
+            match result {
+                FileResult::Restored(stored) => {
+                    agent.restore_archive(now, stored);
+                    is_restored = true;
+                }
+                FileResult::Written => {}
+                FileResult::Read(cycle, bytes) => agent.handle_old_round(now, cycle, bytes),
+            }
         }
-        archive
+        is_restored
     }
 
     /// Starts the next write of `agent`, unless one is outstanding.
@@ -281,7 +344,9 @@ impl ArchiveWriter {
     /// Waits for the outstanding write and for the remaining ones of `agent`. Each is attempted once more at most.
     pub async fn stop_thread(self, agent: &mut Agent) {
         let Self { writes, mut results, thread, .. } = self;
-        std::iter::from_fn(|| agent.poll_archive_write()).for_each(|write| drop(writes.send(write)));
+        let remaining = std::iter::from_fn(|| agent.poll_archive_write());
+        let remaining = remaining.take_while(|write| !matches!(write, ArchiveWrite::ReadOldRound(_)));
+        remaining.for_each(|write| drop(writes.send(write)));
         drop(writes);
         thread.unpark();
         while results.recv().await.is_some() {}
@@ -291,6 +356,29 @@ impl ArchiveWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn old_rounds_are_listed_read_and_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let ((writes, write_receiver), (result_sender, mut results)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        for (cycle, removed_cycles) in [(5, vec![]), (6, vec![]), (7, vec![5])] {
+            writes
+                .send(ArchiveWrite::OldRound { cycle, bytes: vec![cycle as u8; 3], removed_cycles })
+                .unwrap();
+        }
+        [5, 6].into_iter().for_each(|cycle| writes.send(ArchiveWrite::ReadOldRound(cycle)).unwrap());
+        drop(writes);
+        ArchiveFiles::new(directory.path().into(), [0; 32]).run_thread(write_receiver, &result_sender);
+        let reads = std::iter::from_fn(|| results.try_recv().ok()).filter_map(|result| match result {
+            FileResult::Read(cycle, bytes) => Some((cycle, bytes)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(reads), [(5, vec![]), (6, vec![6; 3])]);
+        let mut listed = ArchiveFiles::new(directory.path().into(), [0; 32]).read_archive().old_rounds;
+        listed.sort();
+        assert_eq!(listed, [(6, 3), (7, 3)]);
+    }
 
     #[test]
     fn the_logs_stay_bounded_and_keep_the_latest_bytes() {

@@ -156,8 +156,7 @@ impl Driver {
         loop {
             self.counters.loop_passes += 1;
             let now = self.get_now();
-            if let Some(stored) = self.archive_writer.poll_results(context) {
-                self.agent.restore_archive(now, stored);
+            if self.archive_writer.poll_results(context, &mut self.agent, now) {
                 self.add_former_addresses();
             }
             self.releases.update_environment(&self.agent, now);

@@ -108,19 +108,19 @@ impl Corrections {
         }
     }
 
-    /// Reads at most one cycle from the file, polls at most one holder, and stores a cycle whose further results have arrived.
+    /// Reads at most one cycle from `first_cycle` on, polls at most one holder, and stores a cycle whose further results have arrived.
     pub fn poll_cycles(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
-        report: &ArchiveReport,
+        (report, first_cycle): (&ArchiveReport, u64),
         (writer, events): (&LedgerWriter, &mut VecDeque<RecorderEvent>),
     ) -> Result<(), LedgerError> {
         let Some(stored) = writer.get_stored_cycles() else { return Ok(()) };
         let (unix_s, mut poll_budget, mut may_read) = (report.mesh_unix_s, 1, true);
-        self.states.retain(|cycle, _| stored.contains_key(cycle));
-        self.evidence_sizes.retain(|cycle, _| stored.contains_key(cycle));
+        self.states.retain(|cycle, _| *cycle >= first_cycle && stored.contains_key(cycle));
+        self.evidence_sizes.retain(|cycle, _| *cycle >= first_cycle && stored.contains_key(cycle));
         self.remove_outdated_states(writer, unix_s);
-        for &cycle in stored.keys() {
+        for (&cycle, _) in stored.range(first_cycle..) {
             let state = self.states.entry(cycle).or_insert(CorrectionState::Unread { pause_s: 0.0..0.0 });
             match state {
                 CorrectionState::Unread { pause_s } if may_read && !pause_s.contains(&unix_s) => {

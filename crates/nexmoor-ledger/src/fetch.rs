@@ -9,6 +9,8 @@ use crate::{ArchiveSource, LedgerError};
 
 /// The pause after a pass over all holders starts at 2 s, and doubles this many times.
 const MAX_DOUBLING_COUNT: u32 = 8;
+/// From that pause on, a part of an old cycle waits this many times longer, since hundreds of those may be lost for good.
+const OLD_PAUSE_FACTOR: f64 = 16.0;
 
 /// Returns the pause in seconds after the pass with `pass_index`.
 pub(crate) fn compute_pause_s(pass_index: usize) -> f64 {
@@ -22,6 +24,8 @@ pub(crate) struct PartFetch {
     /// The agent's own device, until it has given a copy. Asking it costs no airtime, so every poll does.
     local_holder: Option<String>,
     pub failure_count: usize,
+    /// Whether its cycle has left the holders' memory.
+    pub is_old: bool,
     /// The Unix times between which no holder is asked. A clock that is set back ends the pause.
     pause_s: Range<f64>,
     /// Why the latest copy was refused.
@@ -43,6 +47,7 @@ impl PartFetch {
             local_holder: Some(agent.to_string()).filter(|agent| names.contains(agent)),
             holders: names,
             failure_count: 0,
+            is_old: false,
             pause_s: 0.0..0.0,
             last_error: None,
             unfinished_copy: None,
@@ -134,7 +139,10 @@ impl PartFetch {
         }
         self.failure_count += 1;
         if self.failure_count.is_multiple_of(self.holders.len()) && self.unfinished_copy.is_none() {
-            self.pause_s = unix_s..unix_s + compute_pause_s(self.failure_count / self.holders.len() - 1);
+            let pass_index = self.failure_count / self.holders.len() - 1;
+            let is_rare = self.is_old && pass_index > MAX_DOUBLING_COUNT as usize;
+            self.pause_s =
+                unix_s..unix_s + compute_pause_s(pass_index) * if is_rare { OLD_PAUSE_FACTOR } else { 1.0 };
         }
         Ok(None)
     }

@@ -71,7 +71,7 @@ impl HistoryFetch {
             request.has_successor = has_successor;
             let delay_s = if has_successor { 0.0 } else { OVERDUE_PERIOD_COUNT * period_s };
             request.is_needed =
-                fetch.is_caught_up(request.discovery_s + delay_s) && fetch.find_backlog_cycle().is_none();
+                fetch.is_caught_up(request.discovery_s + delay_s) && !fetch.is_backlog_arriving();
             self.requests.entry((key, previous_sequence)).or_insert(request);
         }
         self.active.retain(|key| self.requests.contains_key(key));

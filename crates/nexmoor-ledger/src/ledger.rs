@@ -310,9 +310,10 @@ impl Ledger {
         Ok(self.select_cycles("manifest_version < ? ORDER BY round DESC LIMIT 1", [version])?.pop())
     }
 
-    /// Returns the stored cycles from `first_cycle` on, with their rounds.
+    /// Returns the stored cycles with their rounds, from the last one up to `first_cycle` on.
     pub(crate) fn list_rounds(&self, first_cycle: u64) -> Result<BTreeMap<u64, Option<u64>>, LedgerError> {
-        let query = "SELECT cycle, round FROM certificates LEFT JOIN cycles USING (cycle) WHERE cycle >= ?";
+        let query = "SELECT cycle, round FROM certificates LEFT JOIN cycles USING (cycle)
+            WHERE cycle >= coalesce((SELECT max(cycle) FROM certificates WHERE cycle <= ?1), ?1)";
         Ok(self.query_rows(query, [first_cycle], |row| Ok((row.get(0)?, row.get(1)?)))?.into_iter().collect())
     }
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::archive::{
-    CertifiedRound, MAX_DOWNLOAD_COUNT, PartStatus, RETENTION_TIME, RoundReplay, read_manifest_version,
-    remove_last_phase_result,
+    CertifiedRound, MAX_DOWNLOAD_COUNT, PartStatus, RETENTION_TIME, RoundReplay, count_old_cycles,
+    read_manifest_version, remove_last_phase_result,
 };
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::{PartKey, UsedCycles};
@@ -33,6 +33,9 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const FORMER_VERSION_COUNT: usize = 32;
 /// While reports are being fetched, the pause after a failed probe is this multiple of its duration.
 const PROBE_PAUSE_FACTOR: f64 = 3.0;
+
+/// At each end of a gap of old cycles, this many are probed. Each certificate that arrives names the round before it.
+const PROBED_GAP_END_COUNT: usize = 3;
 
 /// What a recorder has to report.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -112,8 +115,10 @@ pub struct Recorder {
     /// The same for the file's latest cycle under an earlier manifest, followed by the planned holders of the agent's
     /// former manifests. It is `None` until those have been read.
     stored_holders: Option<Vec<String>>,
-    /// The oldest cycle that the sites may hold.
+    /// The oldest cycle that the sites may hold in memory, where a new ledger starts.
     first_cycle: u64,
+    /// The oldest cycle that they may hold on disk.
+    oldest_cycle: u64,
     /// The one cycle for which a holder is being asked although no certificate shows that it had a round.
     probed_cycle: Option<u64>,
     /// The Unix time at which that began.
@@ -205,6 +210,7 @@ impl Recorder {
             former_holders: Vec::new(),
             stored_holders: None,
             first_cycle: 0,
+            oldest_cycle: 0,
             probed_cycle: None,
             probe_start_s: 0.0,
             has_probe_failed: false,
@@ -252,15 +258,20 @@ impl Recorder {
             }
         };
         self.first_cycle = list_retained_cycles(&manifest.mesh, &report).first().copied().unwrap_or_default();
-        self.used_cycles = self.used_cycles.split_off(&self.first_cycle);
-        self.bound_cycles = self.bound_cycles.split_off(&self.first_cycle);
-        self.roundless_cycles = self.roundless_cycles.split_off(&self.first_cycle);
-        self.previous_cycles = self.previous_cycles.split_off(&self.first_cycle);
+        self.oldest_cycle = self.first_cycle.saturating_sub(count_old_cycles(manifest.mesh.get_policy()));
+        self.used_cycles = self.used_cycles.split_off(&self.oldest_cycle);
+        self.bound_cycles = self.bound_cycles.split_off(&self.oldest_cycle);
+        self.roundless_cycles = self.roundless_cycles.split_off(&self.oldest_cycle);
+        self.previous_cycles = self.previous_cycles.split_off(&self.oldest_cycle);
         Ok((report, manifest))
     }
 
     fn synchronize_file(&mut self) -> Result<(), LedgerError> {
-        self.writer.synchronize_file(self.manifest.as_deref(), self.first_cycle, &mut self.events)?;
+        self.writer.synchronize_file(
+            self.manifest.as_deref(),
+            [self.oldest_cycle, self.first_cycle],
+            &mut self.events,
+        )?;
         self.health.take_if(|_| self.events.contains(&RecorderEvent::FileReplaced));
         Ok(())
     }
@@ -326,6 +337,8 @@ impl Recorder {
         // Either the agent's clock is behind, or all were set back, and the cycles before the latest may still get a round.
         let is_latest_ahead = latest_cycle > Some(report.finished_cycle.saturating_add(1));
         let mut cycles = list_retained_cycles(mesh, report);
+        // What precedes the ledger's first cycle belongs to another ledger.
+        cycles.extend(saved.keys().take(1).flat_map(|first| self.oldest_cycle.max(*first)..self.first_cycle));
         cycles.extend(self.previous_cycles.values().filter(|cycle| **cycle > report.finished_cycle));
         // A decision lists the cycles that have had a binding round, but only those under its own manifest.
         let mut is_under_manifest = report.manifest_version == 1;
@@ -350,7 +363,14 @@ impl Recorder {
                 }
             }
         }
-        missing
+        let is_probed = |gap: &[u64], index: usize| index.min(gap.len() - 1 - index) < PROBED_GAP_END_COUNT;
+        let gaps = missing.chunk_by(|first, second| first + 1 == *second);
+        let cycles =
+            gaps.flat_map(|gap| gap.iter().enumerate().map(|(index, cycle)| (*cycle, is_probed(gap, index))));
+        let is_due = |cycle: u64| {
+            cycle + PROBED_GAP_END_COUNT as u64 >= self.first_cycle || self.has_known_round(cycle, report)
+        };
+        cycles.filter(|(cycle, is_probed)| *is_probed || is_due(*cycle)).map(|(cycle, _)| cycle).collect()
     }
 
     /// Caches the agent's copy of the manifest with `version`, if it has one, so that the next holder's part verifies.
@@ -545,6 +565,7 @@ impl Recorder {
                 .remove(&cycle)
                 .filter(|fetch| !self.is_outdated(fetch, report))
                 .unwrap_or_else(|| self.create_fetch(agent_mesh, report, cycle));
+            fetch.parts.iter_mut().for_each(|part| part.is_old = cycle < self.first_cycle);
             let previous_budget = poll_budget;
             let result = self.poll_parts((source, registry), report, &mut fetch, &mut poll_budget);
             if cycle < report.finished_cycle && !self.has_known_round(cycle, report) {
@@ -563,7 +584,11 @@ impl Recorder {
         if poll_budget + speculative_poll_count < MAX_DOWNLOAD_COUNT / 2 {
             return Ok(());
         }
-        self.corrections.poll_cycles((source, registry), report, (&self.writer, &mut self.events))
+        self.corrections.poll_cycles(
+            (source, registry),
+            (report, self.first_cycle),
+            (&self.writer, &mut self.events),
+        )
     }
 
     /// Returns the next event without polling, for a caller whose [`Self::advance_recording`] has failed.

@@ -10,7 +10,7 @@ use nexmoor_core::delivery::{ReportFetch, SignedReport};
 use crate::history_fetch::HistoryFetch;
 use crate::missing_reports::FetchProgress;
 use crate::recorder::{FORMER_VERSION_COUNT, read_former_manifest};
-use crate::reports::VerifiedReport;
+use crate::reports::{VerifiedReport, verify_in_parallel};
 use crate::writer::LedgerWriter;
 use crate::{ArchiveSource, Ledger, LedgerError, LedgerManifest, RecorderEvent};
 
@@ -43,9 +43,11 @@ impl ReportRecorder {
 
     /// Moves the reports that devices of the first of `manifests` have signed to `writer`. The second is the agent's.
     fn verify_reports(&mut self, manifests: [&Arc<LedgerManifest>; 2], writer: &mut LedgerWriter) {
-        self.unverified_reports.retain(|signed| {
-            VerifiedReport::new(manifests, signed).map(|report| writer.enqueue_report(report)).is_none()
-        });
+        let mut results =
+            verify_in_parallel(&self.unverified_reports, |signed| VerifiedReport::new(manifests, signed))
+                .into_iter();
+        self.unverified_reports
+            .retain(|_| results.next().flatten().map(|report| writer.enqueue_report(report)).is_none());
     }
 
     /// Polls the replicas that are due. `manifest` is the agent's, and `first_cycle` the oldest that they may hold.
@@ -120,7 +122,11 @@ impl ReportRecorder {
         if self.progress.replace(progress) != Some(progress) {
             writer.enqueue_progress(progress);
         }
-        let report_count = std::mem::take(&mut self.unverified_reports).len();
+        let refused = std::mem::take(&mut self.unverified_reports);
+        self.fetch.iter_mut().for_each(|fetch| fetch.finish_verification(&refused));
+        // The batches of a refused bundle are fetched one by one.
+        let report_count =
+            refused.iter().filter(|signed| !matches!(signed, SignedReport::Bundle(..))).count();
         events.extend((report_count > 0).then_some(RecorderEvent::ReportsRefused { report_count }));
         Ok(())
     }

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::thread;
 
 use nexmoor_core::crypto::decode_value;
 use nexmoor_core::delivery::{ReportId, SignedReport};
@@ -10,7 +9,7 @@ use rusqlite::OptionalExtension;
 use rusqlite::types::Value;
 
 use crate::missing_reports::has_sequences;
-use crate::reports::{REPORT_COLUMNS, ReportRow, VerifiedReport};
+use crate::reports::{REPORT_COLUMNS, ReportRow, VerifiedReport, verify_in_parallel};
 use crate::verification::{check_ancestry, compare_value};
 use crate::{Ledger, LedgerError, LedgerManifest, Verification};
 
@@ -53,8 +52,7 @@ fn read_signed_report(
     Ok((manifests, signed.ok_or_else(build_signature_error)?))
 }
 
-/// Verifies the signatures of the rows with `numbers` on all cores, since a batch takes a pairing for each row. It omits the
-/// rows of `format1` and the faulty ones.
+/// Verifies the signatures of the rows with `numbers`. It omits the rows of `format1` and the faulty ones.
 fn verify_signatures(
     ledger: &mut Ledger,
     trusted: &LedgerManifest,
@@ -76,19 +74,10 @@ fn verify_signatures(
         }
     }
     let unverified = Vec::from_iter(unverified.into_iter().filter_map(|(key, report)| Some((key, report?))));
-    let chunk_length =
-        unverified.len().div_ceil(thread::available_parallelism().map_or(1, usize::from)).max(1);
-    let verify_chunk = |chunk: &[(_, UnverifiedReport)]| {
-        Vec::from_iter(chunk.iter().filter_map(|(key, (manifests, signed))| {
-            Some((*key, VerifiedReport::new(manifests.each_ref(), signed)?))
-        }))
-    };
-    Ok(thread::scope(|scope| {
-        let threads = Vec::from_iter(
-            unverified.chunks(chunk_length).map(|chunk| scope.spawn(move || verify_chunk(chunk))),
-        );
-        threads.into_iter().flat_map(|thread| thread.join().unwrap_or_default()).collect()
-    }))
+    let verified = verify_in_parallel(&unverified, |(_, (manifests, signed))| {
+        VerifiedReport::new(manifests.each_ref(), signed)
+    });
+    Ok(unverified.iter().zip(verified).filter_map(|((key, _), report)| Some((*key, report?))).collect())
 }
 
 /// Returns the numbers of the report's rows in `delivery_ranges` and in `delivery_sequences`, if it is valid. It verifies the

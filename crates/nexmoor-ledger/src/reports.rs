@@ -4,7 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
+use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::thread;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::crypto::{Digest, SoftwareVerifier, decode_value, encode_value};
@@ -30,15 +32,22 @@ pub(crate) const REPORT_SCHEMA: &str = "
     ) WITHOUT ROWID;
 ";
 /// The signed form of the rows of `delivery_reports` up to `last_report`, except those of `format1`, which hold their own.
-/// `schedule` is the manifest by which their times became cycles.
+/// `schedule` is the manifest by which their times became cycles. `delivery_batches` has the ids of the batches in its bundles.
 pub(crate) const SIGNED_REPORT_SCHEMA: &str = "
     CREATE TABLE delivery_signatures (
         id BLOB NOT NULL PRIMARY KEY, schedule INTEGER NOT NULL, last_report INTEGER NOT NULL, content BLOB NOT NULL
     );
+    CREATE TABLE delivery_batches (id BLOB NOT NULL PRIMARY KEY) WITHOUT ROWID;
 ";
 /// The tables that format version 4 has added.
-pub(crate) const SEQUENCE_TABLES: [&str; 5] =
-    ["delivery_signatures", "delivery_sequences", "delivery_gaps", "delivery_ends", "delivery_progress"];
+pub(crate) const SEQUENCE_TABLES: [&str; 6] = [
+    "delivery_signatures",
+    "delivery_batches",
+    "delivery_sequences",
+    "delivery_gaps",
+    "delivery_ends",
+    "delivery_progress",
+];
 /// Precedes a [`ReportRow`] in the column `content`, where a report of `format1` has its device's key.
 const ROW_PREFIX: &[u8] = b"nexmoor4";
 pub(crate) const REPORT_TABLES: [&str; 2] = ["delivery_reports", "delivery_ranges"];
@@ -103,6 +112,26 @@ fn decode_report_row(
 
 fn encode_boot(report: &DeliveryReport) -> Vec<u8> {
     [&report.device[..], &report.boot].concat()
+}
+
+/// Returns the result of `verify_report` for each of `reports`. It uses all cores, since a batch takes a pairing for each row.
+pub(crate) fn verify_in_parallel<T: Sync>(
+    reports: &[T],
+    verify_report: impl Fn(&T) -> Option<VerifiedReport> + Sync,
+) -> Vec<Option<VerifiedReport>> {
+    let verify_chunk = |chunk: &[T]| Vec::from_iter(chunk.iter().map(&verify_report));
+    if reports.len() <= 1 {
+        return verify_chunk(reports);
+    }
+    let chunks =
+        reports.chunks(reports.len().div_ceil(thread::available_parallelism().map_or(1, usize::from)));
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| verify_chunk(chunk))));
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            .collect()
+    })
 }
 
 impl VerifiedReport {
@@ -183,6 +212,11 @@ impl VerifiedReport {
                 number,
                 encode_value(&self.signed),
             ))?;
+            for id in self.signed.list_replica_ids().into_iter().filter(|id| *id != self.id) {
+                transaction
+                    .prepare_cached("INSERT OR IGNORE INTO delivery_batches (id) VALUES (?)")?
+                    .execute([id])?;
+            }
         }
         Ok(())
     }
@@ -236,7 +270,7 @@ impl Ledger {
         Ok(self.has_sequence_tables
             && self
                 .connection
-                .prepare_cached("SELECT 1 FROM delivery_signatures WHERE id = ?")?
+                .prepare_cached("SELECT 1 FROM delivery_signatures WHERE id = ?1 UNION ALL SELECT 1 FROM delivery_batches WHERE id = ?1")?
                 .exists([id])?)
     }
 

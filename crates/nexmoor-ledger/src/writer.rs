@@ -25,7 +25,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The calls of [`LedgerWriter::synchronize_file`] that leave the file alone after a failure.
 const RETRY_CALL_COUNT: u32 = 25;
 const MAX_MANIFEST_COUNT: usize = 4;
-const MAX_UNSAVED_REPORT_COUNT: usize = 1 << 14;
+const MAX_UNSAVED_REPORT_COUNT: usize = 1 << 18;
 
 pub(crate) struct LedgerWriter {
     path: PathBuf,
@@ -166,7 +166,8 @@ impl LedgerWriter {
 
     /// Returns whether more reports should be fetched.
     pub fn has_report_capacity(&self) -> bool {
-        self.unsaved_reports.len() < MAX_UNSAVED_REPORT_COUNT
+        self.unsaved_reports.iter().map(|verified| verified.reports.len()).sum::<usize>()
+            < MAX_UNSAVED_REPORT_COUNT
     }
 
     /// Takes a report for the next [`Self::synchronize_file`].
@@ -253,7 +254,7 @@ impl LedgerWriter {
     fn update_file(
         &mut self,
         manifest: Option<&LedgerManifest>,
-        first_cycle: u64,
+        [oldest_cycle, first_cycle]: [u64; 2],
         events: &mut VecDeque<RecorderEvent>,
     ) -> Result<(), LedgerError> {
         let (has_file, mut ledger) = (self.path.exists(), Ledger::open(&self.path, true, LOCK_TIMEOUT)?);
@@ -268,7 +269,7 @@ impl LedgerWriter {
             );
         }
         self.log_id.iter().try_for_each(|log_id| ledger.bind_log(log_id))?;
-        let previous_rounds = std::mem::replace(&mut self.rounds, ledger.list_rounds(first_cycle)?);
+        let previous_rounds = std::mem::replace(&mut self.rounds, ledger.list_rounds(oldest_cycle)?);
         if !has_file
             || previous_rounds.range(first_cycle..).any(|(cycle, _)| !self.rounds.contains_key(cycle))
         {
@@ -303,12 +304,12 @@ impl LedgerWriter {
         Ok(())
     }
 
-    /// Stores `manifest`, the waiting reports and one waiting cycle, and reads which cycles the file holds from `first_cycle` on. It fails
-    /// only if the file belongs to another mesh or log.
+    /// Stores `manifest`, the waiting reports and one waiting cycle, and reads which cycles the file holds. `first_cycles`
+    /// are the oldest that the sites may hold, and the oldest recent one. It fails only if the file belongs to another mesh or log.
     pub fn synchronize_file(
         &mut self,
         manifest: Option<&LedgerManifest>,
-        first_cycle: u64,
+        first_cycles: [u64; 2],
         events: &mut VecDeque<RecorderEvent>,
     ) -> Result<(), LedgerError> {
         if manifest.is_none() && self.list_pending_cycles().next().is_none() {
@@ -318,7 +319,7 @@ impl LedgerWriter {
             self.retry_countdown -= 1;
             return Ok(());
         }
-        let mut cause = match self.update_file(manifest, first_cycle, events) {
+        let mut cause = match self.update_file(manifest, first_cycles, events) {
             Ok(()) => {
                 self.failure = None;
                 return Ok(());

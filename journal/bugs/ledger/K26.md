@@ -12,6 +12,13 @@ Rewriting the entry was rejected. A replica on the cut-off side may already hold
 
 `outage_water_under_a_wrong_clock_is_billed_in_its_true_cycle_and_blocks_no_later_claim`.
 
+## After a restart
+
+No clock measures the time across a restart, and the wall clock may have been set during it. Moving all unconfirmed water by the new boot's error would spoil right dates, so the rule needs a proof.
+If an earlier boot has dated water to after the true start of this one, its clock was wrong. Its water then moves by this boot's error, unless that puts it before the last confirmed cycle on the disk. This needs no further stored field.
+
+`outage_water_under_a_clock_that_is_ahead_is_billed_in_its_true_cycle_after_a_restart` was the known issue's test, and has a second offset now.
+
 ## What remains
 
-No clock measures the time across a restart, and the wall clock may have been set during it. So the water of an earlier boot keeps its date: `known_issue_outage_water_under_a_wrong_clock_stays_misdated_after_a_restart`.
+A wrong date that is possible stays, as does one whose clock was set during the restart: `known_issue_outage_water_under_a_clock_that_is_behind_stays_misdated_after_a_restart`.

@@ -1,22 +1,20 @@
 # A confirmed report was on one disk only (K6)
 
-A review of the manual found this. The 200 of `POST /v1/deliveries` followed the local write, and a replica got the report up to a cycle later. A disk that was lost in that time took the report with it, and no reply said so.
+A review of the manual found this. The 200 of `POST /v1/deliveries` followed the local write, and a replica got the report up to a cycle later. A disk that was lost in that time took the report with it.
 
-## Why the 200 cannot wait for a copy
+## A first fix that was none
 
-The released manual promises that a cut-off agent stores outage water, and its clients take anything but a 200 for a failure. A cut-off device has only its own disk. So no design gives that 200 and a second copy.
-An immediate copy to a neighbor would narrow the window in a healthy mesh. But valves close at the end of their cycle, so it would add two frames for each device to the input window and the binding round. It was not built.
+The reply gained `is_replicated`, and `timeout_s` to wait for it. A plain request still got its 200 from one disk, and the known issue's test was replaced by one that asserted the loss. A second reader called that an easing.
 
 ## Fix
 
-The reply states what is saved. `is_replicated` is true once a replica or the collector has acknowledged that very entry. With `timeout_s`, the request waits for that, and gets a 200 or a 202, as an input does. A request without it is answered as before.
-
-The flag is stored in the receipt. Comparing sequence numbers would have been wrong, since the replicated sequence also passes the entries that move to the history during a long outage.
+A neighbor writes a [standby copy](../../decisions/standby-copies.md) before the reply, and hands it to the replicas unless the device states that they have it. That also bills a device that dies after its report and is replaced.
 
 ## Tests
 
-`a_report_that_is_confirmed_as_replicated_outlasts_its_disk_and_no_other_is_confirmed_so` wipes the disk at the instant of each kind of reply. It replaces the known issue's test. `a_report_with_a_timeout_gets_a_200_only_once_another_device_has_it` runs real agents.
+`a_confirmed_report_outlasts_its_disk_and_a_power_failure` wipes the disk at the reply, in the input window. `a_device_that_is_replaced_at_the_reply_to_its_report_is_billed`, `a_standby_copy_of_a_replicated_report_never_reaches_the_ledger`, and with real agents `a_report_without_a_timeout_gets_its_200_once_a_neighbor_has_it`.
 
 ## What remains
 
-A report that is not yet replicated is still lost with its disk. Under a claim, its allocation is then `unconfirmed`.
+A device that no neighbor answers within 3 s has only its own disk, and still replies 200, with `is_replicated` false: `known_issue_a_confirmed_report_of_a_device_without_a_link_is_lost_with_its_disk`.
+The same device is not billed if it is replaced: `known_issue_a_device_that_is_replaced_before_it_reaches_a_neighbor_is_not_billed`. Its former key may be a thief's, so no neighbor reads its report frames.

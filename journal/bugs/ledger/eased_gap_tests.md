@@ -14,3 +14,5 @@ The four tests in `gaps.rs` had periods that are shorter than their rounds. They
 | another device in a saturated mesh | 3 s | the test fails; every round is recorded from 3.5 s on | 4.5 s |
 
 So no former period can return. The last test was set to 3.5 s for a few minutes. After an unrelated change of timing, only 9 rounds settled there, and it needs 10 to say anything about the recorder.
+
+The former periods are back beside those, as four tests that are expected to fail with "too few cycles are bound". They show a limit of the rounds, and none of the recorder.

@@ -15,7 +15,3 @@ The scripts `old_boots_evict_new_reports` and `late_report_in_neither_ledger` re
 ## Cost
 
 A claim that its agent loses with the disk can no longer be reported, and its grant stays `unconfirmed`.
-
-## What remains
-
-A volume that the device cannot deliver, as that of a wrapped counter, is still accepted.

@@ -14,3 +14,7 @@ The list of absent devices does not separate them, since an absent device can st
 ## A claim after a new reading, in some custom allocations (K33)
 
 The agent limits a grant by the latest reading. If the stage's `maximum` is unset or is an upstream value of this device, only a further round can compute that limit. Granting the round's share would deliver water that a newer reading may forbid, and a second binding round is excluded. The claim is refused with its remedy, and stays open to a client that restores the counted reading.
+
+## Tests
+
+`known_issue_an_agent_that_starts_after_the_binding_round_gets_no_water_in_that_cycle` and `known_issue_a_claim_fails_after_a_new_reading_if_its_limit_needs_a_round`.

@@ -64,7 +64,7 @@ pub(super) fn find_device(mesh: &Mesh, name: &str) -> Result<NodeId, ApiError> {
 struct PartOptions {
     /// The zone index of a region, for its records. 4294967294 is the agent's own copy of the recent manifest whose version
     /// is in `cycle`. 4294967292 is the index of the device's delivery reports from the serial number in `cycle` on, and
-    /// 4294967291 a selection of those reports. 4294967290 is its health report, 4294967289 a page of the health reports that
+    /// 4294967291 a selection of those reports, which 4294967286 merges. 4294967290 is its health report, 4294967289 a page of the health reports that
     /// it holds, and 4294967288 its steps in `cycle`. 4294967287 is its own claims and deliveries after the sequence number
     /// in `cycle`. Without it, the part holds the round's certificates.
     region: Option<u32>,

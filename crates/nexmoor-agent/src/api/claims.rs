@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use nexmoor_core::delivery::{ClaimError, DeliveryTime, ReportError};
+use nexmoor_core::delivery::{ClaimError, DeliveryTime, MAX_COPY_WAIT, ReportError};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use utoipa::IntoParams;
@@ -21,6 +21,7 @@ use crate::driver::Driver;
 use crate::handle::AgentHandle;
 use crate::types::{ClaimOptions, ClaimRequest, DeliveryReceipt, DeliveryRequest, ErrorReport, GrantReport};
 
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn build_routes() -> Routes {
@@ -194,7 +195,7 @@ struct DeliveryOptions {
 
 /// Report the final volume of a claim, or of a delivery without one. The ledger bills it.
 #[utoipa::path(post, path = "/v1/deliveries", params(DeliveryOptions), request_body = DeliveryRequest, responses(
-    (status = 200, description = "The report is durable here, and with `timeout_s` on another device too", body = DeliveryReceipt),
+    (status = 200, description = "The report is durable here and on another device. Without `timeout_s`, it is only here if no neighbor has answered within 3 s, and `is_replicated` is then false", body = DeliveryReceipt),
     (status = 202, description = "After `timeout_s`, the report is durable only here", body = DeliveryReceipt),
     (status = 409, description = "The `claim_id` has been reported with another volume", body = ErrorReport),
     (status = "4XX", description = "Invalid request", body = ErrorReport),
@@ -209,15 +210,24 @@ async fn report_delivery(
     let claim_id = request.claim_id.clone();
     let poll_request = move |driver: &mut Driver| poll_delivery(driver, &request);
     let mut receipt = wait_for_reply(handle.clone(), Instant::now(), poll_request).await?;
-    let Some(deadline) = deadline else { return Ok((StatusCode::OK, receipt)) };
-    while !receipt.is_replicated && Instant::now() < deadline {
-        sleep_until(deadline.min(Instant::now() + REPLICATION_POLL_INTERVAL)).await;
+    let end = deadline.unwrap_or(Instant::now() + MAX_COPY_WAIT);
+    while !receipt.is_replicated {
         let claim_id = claim_id.clone();
+        let poll_copy = move |driver: &mut Driver| {
+            let is_pending = driver.agent.poll_delivery_copy(driver.get_now(), &claim_id);
+            (is_pending, driver.agent.is_delivery_replicated(&claim_id))
+        };
         // The report is stored, also if the agent stops.
-        match handle.call_driver(move |driver| driver.agent.is_delivery_replicated(&claim_id)).await {
-            Ok(is_replicated) => receipt.is_replicated = is_replicated,
-            Err(_) => break,
+        let Ok((is_pending, is_replicated)) = handle.call_driver(poll_copy).await else { break };
+        receipt.is_replicated = is_replicated;
+        if is_replicated || Instant::now() >= end || (deadline.is_none() && !is_pending) {
+            break;
         }
+        let interval = if is_pending { COPY_POLL_INTERVAL } else { REPLICATION_POLL_INTERVAL };
+        sleep_until(end.min(Instant::now() + interval)).await;
     }
-    Ok((if receipt.is_replicated { StatusCode::OK } else { StatusCode::ACCEPTED }, receipt))
+    Ok((
+        if receipt.is_replicated || deadline.is_none() { StatusCode::OK } else { StatusCode::ACCEPTED },
+        receipt,
+    ))
 }

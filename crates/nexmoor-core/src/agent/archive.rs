@@ -38,6 +38,13 @@ impl Agent {
         write
     }
 
+    /// Takes the content of the file that an [`ArchiveWrite::ReadOldRound`] has named, as far as it could be read.
+    pub fn handle_old_round(&mut self, now: Instant, cycle: u64, bytes: Vec<u8>) {
+        let Protocol { archive, runtime, health, .. } = &mut self.protocol;
+        runtime.environment.now = now;
+        archive.handle_old_round(runtime, health, cycle, bytes);
+    }
+
     /// Returns the site members of this device's region in the latest configurations, newest first and with repetitions.
     pub fn list_archive_holders(&self) -> Vec<NodeId> {
         let (mesh, region) = (self.get_mesh(), self.get_mesh().get_node_region(self.get_node()));
@@ -62,6 +69,9 @@ impl Agent {
         if holder == self.get_node() {
             self.protocol.runtime.environment.now = now;
             let Protocol { archive, runtime, health, .. } = &mut self.protocol;
+            if archive.request_read(key) {
+                return PartStatus::Pending;
+            }
             let part = archive.find_part(runtime, health, key);
             return part.map_or(PartStatus::Unavailable, |bytes| PartStatus::Complete(bytes.into()));
         }

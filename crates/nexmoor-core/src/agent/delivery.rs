@@ -152,6 +152,14 @@ impl Agent {
         Deliveries::is_replicated(&self.protocol.runtime.store, claim_id)
     }
 
+    /// Returns whether the reply to the durable report of `claim_id` should wait, since a neighbor is about to store it. A caller
+    /// waits for at most [`MAX_COPY_WAIT`](crate::delivery::MAX_COPY_WAIT).
+    pub fn poll_delivery_copy(&mut self, now: Instant, claim_id: &str) -> bool {
+        self.run_protocol(now, |agent| agent.protocol.runtime.environment.request_pass());
+        !self.is_delivery_replicated(claim_id)
+            && self.protocol.deliveries.is_copy_pending(&self.protocol.runtime)
+    }
+
     /// Returns whether a claim or a delivery report waits for a write.
     pub fn is_delivery_write_pending(&self) -> bool {
         self.protocol.deliveries.is_write_pending(&self.protocol.runtime.store)

@@ -20,14 +20,22 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHUNK_COUNT: u16 = 256;
 /// The most chunks that are requested and have not arrived, so that a slow path builds no long queue.
 const MAX_OUTSTANDING_COUNT: usize = 96;
+/// The same for a request that is not about the current cycle. It covers a round trip across 4,000 devices. A backlog uses up
+/// the relays' airtime budgets, so further requests would only wait there.
+const MAX_BACKLOG_COUNT: usize = 32;
+/// The same in the last tenth of a cycle, so that no queue lasts into the input window.
+const MAX_LATE_COUNT: usize = 8;
 /// Generous estimates of the sizes of parts. A request past the end of a part costs only its turn.
 const CERTIFICATE_BYTES: usize = 3600;
 const RECORD_BYTES: usize = 20;
 const REPORT_BYTES: usize = 135;
+const BUNDLED_BATCH_BYTES: usize = 110;
 /// The index pages that count as one chunk. Most are nearly empty, and the reports of a full one take ten chunks.
 const INDEX_PAGES_PER_CHUNK: u32 = 6;
 /// The same for health reports, and for their pages, most of which are empty.
 const HEALTH_PARTS_PER_CHUNK: u32 = 3;
+/// A round of a cycle that began over this long ago has the share [`Share::OldRounds`].
+const RECENT_TIME: Duration = Duration::from_secs(15 * 60);
 const MAX_REQUEST_COUNT: u32 = 3;
 
 /// The progress of fetching one part from one device.
@@ -54,7 +62,7 @@ pub(crate) struct Downloads {
     downloads: BTreeMap<(PartKey, NodeId), Download>,
     next_request_time: Option<Instant>,
     /// For each [`Share`]: the request time that it has used, where an idle one saves none up.
-    used_times: [Duration; 3],
+    used_times: [Duration; 4],
 }
 
 /// The kinds of parts that share the requests, so that no backlog of one stops the others.
@@ -63,18 +71,24 @@ enum Share {
     Health,
     Reports,
     Rounds,
+    OldRounds,
 }
 
 impl Share {
-    /// Returns the relative size. Only the rounds expire while they wait.
+    /// Returns the relative size. Old rounds last for two days, and a bill needs only the reports.
     fn get_weight(self) -> u32 {
-        if matches!(self, Self::Rounds) { 4 } else { 1 }
+        match self {
+            Self::Rounds => 48,
+            Self::Health | Self::Reports => 12,
+            Self::OldRounds => 1,
+        }
     }
 
-    fn for_part(key: PartKey) -> Self {
+    fn for_part(key: PartKey, first_recent_cycle: u64) -> Self {
         match key.region {
             Some(PartKey::HEALTH_REGION | PartKey::HEALTH_PAGE_REGION | PartKey::STEP_REGION) => Self::Health,
             _ if key.has_reports() => Self::Reports,
+            _ if key.cycle < first_recent_cycle => Self::OldRounds,
             _ => Self::Rounds,
         }
     }
@@ -90,8 +104,9 @@ fn get_max_chunk_count(key: PartKey) -> u16 {
 
 /// Returns how many chunks are requested before any has arrived, which saves a round trip.
 fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
-    if key.region == Some(PartKey::REPORT_REGION) {
-        return ((key.cycle as u32).count_ones() as usize * REPORT_BYTES).div_ceil(CHUNK_BYTES).max(1) as u16;
+    if let Some(region @ (PartKey::REPORT_REGION | PartKey::BUNDLE_REGION)) = key.region {
+        let report_bytes = if region == PartKey::BUNDLE_REGION { BUNDLED_BATCH_BYTES } else { REPORT_BYTES };
+        return ((key.cycle as u32).count_ones() as usize * report_bytes).div_ceil(CHUNK_BYTES).max(1) as u16;
     }
     if key.has_reports() {
         return 1;
@@ -193,8 +208,11 @@ impl Downloads {
     /// Requests the next chunk, if one is due: of the current cycle, or else of the [`Share`] that has had least. Within
     /// that, the newest cycle comes first, and its parts take turns.
     pub fn advance_downloads(&mut self, runtime: &mut Runtime, outcomes: &Outcomes) {
-        if self.downloads.is_empty()
-            || self.expire_requests(runtime) >= MAX_OUTSTANDING_COUNT
+        if self.downloads.is_empty() {
+            return;
+        }
+        let outstanding_count = self.expire_requests(runtime);
+        if outstanding_count >= MAX_OUTSTANDING_COUNT
             || poll_pause(runtime, outcomes.find_complete_cycle(runtime).is_some())
         {
             return;
@@ -203,20 +221,29 @@ impl Downloads {
             self.downloads.iter_mut().filter_map(|(key, Download { chunks, chunk_count, .. })| {
                 Some((*key, (0..*chunk_count).find(|index| chunks.needs_request(*index))?, chunks))
             });
-        let current_cycle = runtime.environment.get_cycle_position().cycle;
+        let position = runtime.environment.get_cycle_position();
+        let is_current = |key: PartKey| !key.has_reports() && key.cycle == position.cycle;
+        let max_count =
+            if position.elapsed > position.period / 10 * 9 { MAX_LATE_COUNT } else { MAX_BACKLOG_COUNT };
+        let recent_time = runtime.environment.get_mesh_time().saturating_sub(RECENT_TIME);
+        let first_recent_cycle = runtime.environment.mesh.get_policy().locate_cycle(recent_time).0;
+        let find_share = |key| Share::for_part(key, first_recent_cycle);
         let rank_part = |key: PartKey| {
-            let (cycle, share) = ((!key.has_reports()).then_some(key.cycle), Share::for_part(key) as usize);
-            ((cycle != Some(current_cycle)).then_some((self.used_times[share], share)), Reverse(cycle))
+            let (cycle, share) = ((!key.has_reports()).then_some(key.cycle), find_share(key) as usize);
+            ((!is_current(key)).then_some((self.used_times[share], share)), Reverse(cycle))
         };
         if let Some(((key, holder), index, chunks)) =
             unrequested.min_by_key(|((key, _), index, _)| (rank_part(*key), *index))
+            && (is_current(key) || outstanding_count < max_count)
             && self
                 .next_request_time
                 .is_none_or(|time| runtime.environment.poll_deadline(Timer::ChunkRateLimit, time))
         {
             let Runtime { environment, transport, .. } = runtime;
+            // The reply may wait behind all outstanding ones, at a relay that all holders share.
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
-                + environment.timing.get_local_timeout();
+                + environment.timing.get_local_timeout()
+                + get_chunk_interval(&environment.mesh) * 2 * outstanding_count as u32;
             chunks.record_request(index, environment.now + timeout, ());
             let divisor = match key.region {
                 Some(PartKey::REPORT_INDEX_REGION) => INDEX_PAGES_PER_CHUNK,
@@ -225,11 +252,11 @@ impl Downloads {
             };
             let interval = get_chunk_interval(&environment.mesh) / divisor;
             self.next_request_time = Some(environment.now + interval);
-            if key.has_reports() || key.cycle != current_cycle {
-                let share = Share::for_part(key) as usize;
+            if !is_current(key) {
+                let share = find_share(key) as usize;
                 let used_time = self.used_times[share];
                 self.used_times = self.used_times.map(|other| other.saturating_sub(used_time));
-                self.used_times[share] = interval / Share::for_part(key).get_weight();
+                self.used_times[share] = interval / find_share(key).get_weight();
             }
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));

@@ -42,13 +42,18 @@ impl LogKind {
     }
 }
 
-/// Data that a driver should make durable. No round waits for it.
+/// Data that a driver should make durable, or read again. No round waits for it.
 #[derive(Clone)]
 pub enum ArchiveWrite {
     /// Bytes to append to a log.
     Log(LogKind, Vec<u8>),
     /// The running manifest. It is needed until it leaves [`Agent::list_former_manifests`](crate::Agent::list_former_manifests).
     Manifest(Arc<SignedManifest>),
+    /// The content of the file of `cycle`, and the cycles whose files are no longer needed. A failure is not repeated.
+    #[allow(missing_docs)]
+    OldRound { cycle: u64, bytes: Vec<u8>, removed_cycles: Vec<u64> },
+    /// A cycle whose file the driver passes to [`Agent::handle_old_round`](crate::Agent::handle_old_round) before it polls again.
+    ReadOldRound(u64),
 }
 
 /// The [`ArchiveWrite`]s of earlier boots.
@@ -58,6 +63,8 @@ pub struct StoredArchive {
     pub logs: [Vec<u8>; 3],
     /// The manifests, whose signatures the driver has verified.
     pub manifests: Vec<Arc<SignedManifest>>,
+    /// The cycle and the size of each file of an [`ArchiveWrite::OldRound`].
+    pub old_rounds: Vec<(u64, usize)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,11 +5,13 @@
 mod binding;
 mod download;
 mod log;
+mod old_rounds;
 mod store;
 
 pub use self::download::PartStatus;
 pub(crate) use self::download::{Downloads, poll_pause};
 pub use self::log::{ArchiveWrite, LogKind, StoredArchive};
+pub use self::old_rounds::count_old_cycles;
 pub(crate) use self::store::Archive;
 use crate::Mesh;
 use crate::manifest::Medium;
@@ -19,9 +21,10 @@ pub use crate::pipeline::{
 };
 use crate::time::Duration;
 
-/// How long a site member keeps a binding round. It exceeds an hour by the time that fetching an hour can take.
+/// How long a site member keeps a binding round in its memory, and how far back a new ledger starts. It exceeds an hour by the
+/// time that fetching an hour can take.
 pub const RETENTION_TIME: Duration = Duration::from_secs(90 * 60);
-/// The most bytes of parts that one agent keeps.
+/// The most bytes of parts that one agent keeps in its memory.
 pub const MAX_ARCHIVE_BYTES: usize = 2 << 20;
 /// The most bytes of former manifests that one agent keeps for an observer, each for [`RETENTION_TIME`].
 const MAX_FORMER_MANIFEST_BYTES: usize = 16 << 20;

@@ -9,12 +9,13 @@ use alloc::vec::Vec;
 
 use super::binding::BindingLog;
 use super::log::{LogEntry, decode_entries, encode_entry};
+use super::old_rounds::OldRounds;
 use super::{
     ArchiveWrite, CHUNK_BYTES, LogKind, MAX_ARCHIVE_BYTES, MAX_FORMER_MANIFEST_BYTES, MAX_MANIFEST_COUNT,
     RETENTION_TIME, StoredArchive, get_chunk_interval,
 };
 use crate::crypto::encode_value;
-use crate::delivery::{Accounts, History, Replica, get_write_interval};
+use crate::delivery::{Accounts, History, Replica, bundle_reports, get_write_interval};
 use crate::environment::Environment;
 use crate::health::Health;
 use crate::manifest::SignedManifest;
@@ -25,6 +26,8 @@ use crate::{Answer, Instant, Mesh, NodeId};
 
 /// The chunks that may be sent at once after a pause.
 const MAX_BURST_CHUNK_COUNT: u32 = 32;
+/// Beyond this size, the oldest parts expire. The rest of [`MAX_ARCHIVE_BYTES`] holds them until they are written.
+const MAX_UNEXPIRED_BYTES: usize = MAX_ARCHIVE_BYTES / 8 * 7;
 
 struct Part {
     content: EncodedPart,
@@ -37,6 +40,7 @@ pub(crate) struct Archive {
     /// Oldest first. The provisional ones are those of earlier boots.
     parts: VecDeque<Part>,
     has_unsaved_parts: bool,
+    old_rounds: OldRounds,
     /// The provisional parts of this boot that the driver has not taken yet.
     provisional_parts: BTreeMap<PartKey, EncodedPart>,
     capture: RoundCapture,
@@ -59,21 +63,40 @@ impl Archive {
 
     pub fn count_bytes(&self) -> usize {
         self.parts.iter().map(|part| size_of::<Part>() + part.content.bytes.len()).sum::<usize>()
+            + self.old_rounds.count_bytes()
     }
 
     /// Stores `content`, unless the stored version of that part states at least as much.
     fn insert_part(&mut self, now: Instant, mut content: EncodedPart, is_saved: bool) {
         let get_rank = |part: &EncodedPart| (part.phase_result_count, part.is_final);
-        self.parts.retain(|part| {
-            now < part.expiry
-                && (part.content.key != content.key || get_rank(&part.content) >= get_rank(&content))
-        });
+        self.parts
+            .retain(|part| part.content.key != content.key || get_rank(&part.content) >= get_rank(&content));
         if self.parts.iter().all(|part| part.content.key != content.key) {
             content.bytes.shrink_to_fit();
             self.has_unsaved_parts |= !is_saved;
             self.parts.push_back(Part { content, expiry: now + RETENTION_TIME, is_saved });
-            while self.count_bytes() > MAX_ARCHIVE_BYTES && self.parts.pop_front().is_some() {}
+            let mut byte_count = 0;
+            for part in self.parts.iter_mut().rev() {
+                byte_count += size_of::<Part>() + part.content.bytes.len();
+                part.expiry =
+                    if byte_count > MAX_UNEXPIRED_BYTES { part.expiry.min(now) } else { part.expiry };
+            }
+            while byte_count > MAX_ARCHIVE_BYTES
+                && let Some(oldest) = self.parts.pop_front()
+            {
+                byte_count -= size_of::<Part>() + oldest.content.bytes.len();
+            }
         }
+    }
+
+    /// Returns the write that moves the cycle of the oldest part out of memory, if that part has expired.
+    fn poll_expired_round(&mut self, environment: &Environment) -> Option<ArchiveWrite> {
+        let cycle = self.parts.front().filter(|part| environment.now >= part.expiry)?.content.key.cycle;
+        let is_expired = |part: &Part| part.content.key.cycle == cycle;
+        let parts =
+            self.parts.iter().filter(|part| is_expired(part)).map(|part| part.content.clone()).collect();
+        self.parts.retain(|part| !is_expired(part));
+        Some(self.old_rounds.build_write(environment, cycle, parts))
     }
 
     /// Stores the parts of the binding rounds that have become complete or have been replaced, and the device's older entries.
@@ -95,6 +118,7 @@ impl Archive {
 
     /// Keeps the previous running manifest for [`RETENTION_TIME`], since its cycles may not be recorded yet.
     pub fn set_running_manifest(&mut self, now: Instant, manifest: &Arc<SignedManifest>) {
+        self.old_rounds.drop_deferred_fetches();
         if let Some((former, _)) = self.running_manifest.replace((manifest.clone(), false)) {
             self.insert_former_manifest(now, former);
         }
@@ -136,6 +160,7 @@ impl Archive {
                 LogEntry::History(page) => self.history.insert_page(environment, page),
             }
         }
+        self.old_rounds.file_sizes.extend(stored.old_rounds);
         self.replica.restore_changes(environment.get_mesh_time(), changes, format1_changes);
         stored
             .manifests
@@ -188,8 +213,24 @@ impl Archive {
         if let Some(write) = build_write(LogKind::Rounds, entries) {
             return Some(write);
         }
-        let (manifest, is_saved) = self.running_manifest.as_mut()?;
-        (!core::mem::replace(is_saved, true)).then(|| ArchiveWrite::Manifest(manifest.clone()))
+        if let Some((manifest, is_saved @ false)) = &mut self.running_manifest {
+            *is_saved = true;
+            return Some(ArchiveWrite::Manifest(manifest.clone()));
+        }
+        self.poll_expired_round(environment).or_else(|| self.old_rounds.poll_read())
+    }
+
+    /// Returns whether [`Self::find_part`] needs a read of the driver for `key`, and has that started.
+    pub fn request_read(&mut self, key: PartKey) -> bool {
+        self.old_rounds.request_read(key) && self.parts.iter().all(|part| part.content.key != key)
+    }
+
+    /// Takes the result of an [`ArchiveWrite::ReadOldRound`], and answers the fetches that have waited for it.
+    pub fn handle_old_round(&mut self, runtime: &mut Runtime, health: &Health, cycle: u64, bytes: Vec<u8>) {
+        for (requester, key, index) in self.old_rounds.handle_read(&runtime.environment, cycle, bytes) {
+            self.send_chunk(runtime, health, requester, (key, index));
+        }
+        runtime.environment.request_pass();
     }
 
     /// Returns the part `key`.
@@ -214,7 +255,11 @@ impl Archive {
         if key.region == Some(PartKey::REPORT_REGION) {
             return Some(encode_value(&self.replica.select_reports(key.cycle)).into());
         }
-        let part = &self.parts.iter().find(|part| part.content.key == key)?.content;
+        if key.region == Some(PartKey::BUNDLE_REGION) {
+            return Some(encode_value(&bundle_reports(self.replica.select_reports(key.cycle))).into());
+        }
+        let recent = self.parts.iter().map(|part| &part.content).find(|part| part.key == key);
+        let part = recent.or_else(|| self.old_rounds.find_part(key))?;
         // Within its cycle, a round may still finish after a restart.
         (part.is_final || key.cycle != environment.get_cycle_position().cycle)
             .then_some(Cow::Borrowed(&part.bytes))
@@ -234,6 +279,19 @@ impl Archive {
             return;
         }
         self.budget_time = Some(budget_time + interval);
+        match self.request_read(key) {
+            true => self.old_rounds.defer_fetch((requester, key, index)),
+            false => self.send_chunk(runtime, health, requester, (key, index)),
+        }
+    }
+
+    fn send_chunk(
+        &mut self,
+        runtime: &mut Runtime,
+        health: &Health,
+        requester: NodeId,
+        (key, index): (PartKey, u16),
+    ) {
         let part = self.find_part(runtime, health, key).unwrap_or_default();
         let mut chunks = part.chunks(CHUNK_BYTES);
         let (chunk_count, bytes) = (chunks.len() as u16, chunks.nth(index.into()).unwrap_or_default().into());

@@ -7,7 +7,10 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::report::{GRANT_ID, MAX_MISSED_COUNT, MAX_REPORT_ENTRY_COUNT};
-use super::{ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, SEQUENCES_PER_CYCLE, Sequences, format1};
+use super::{
+    ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, ReplicatedEntries, SEQUENCES_PER_CYCLE, Sequences,
+    format1,
+};
 use crate::Round;
 
 /// The latest claims that are remembered to recognize a client's retries, and as many deliveries of outage water.
@@ -202,6 +205,16 @@ impl Accounts {
 
     pub(super) fn get_replicated_sequence(&self) -> u64 {
         self.replicated_sequence
+    }
+
+    /// Returns the replicated entries of the running `boot`, and of the latest other one whose entries are kept.
+    pub(super) fn find_replicated_entries(&self, boot: [u8; 6]) -> ReplicatedEntries {
+        let earlier =
+            self.list_entries(0).filter(|own| own.boot != boot && own.sequence <= self.replicated_sequence);
+        ReplicatedEntries([
+            Some((boot, self.replicated_sequence)),
+            earlier.last().map(|own| (own.boot, own.sequence)),
+        ])
     }
 
     pub(super) fn get_archived_sequence(&self) -> u64 {

@@ -19,6 +19,8 @@ pub const MAX_CLAIM_ID_BYTES: usize = 128;
 const MAX_DELIVERY_AGE: Duration = Duration::from_secs(365 * 86_400);
 /// One report may have a device's capacity for this many cycles, since a valve can fail to close.
 const MIN_REPORTED_CYCLE_COUNT: u64 = 10;
+/// A valve may deliver this multiple of the highest `maximum` in its inputs, which can state a demand instead of a capacity.
+const CAPACITY_FACTOR: f64 = 10.0;
 
 /// The permission to deliver in one cycle.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -255,7 +257,8 @@ fn compute_volume_limit(
         (None, Some(cycle)) => current_cycle.saturating_sub(cycle),
         (None, None) => HISTORY_TIME.div_duration_f64(policy.period) as u64,
     };
-    (capacity * cycle_count.max(MIN_REPORTED_CYCLE_COUNT) as f64).max(receipt.granted.unwrap_or(0.0))
+    // A plan may have lowered the capacity since the grant.
+    capacity.max(receipt.granted.unwrap_or(0.0)) * cycle_count.max(MIN_REPORTED_CYCLE_COUNT) as f64
 }
 
 /// The state of one boot.
@@ -274,6 +277,19 @@ pub(crate) struct Claims {
 impl Claims {
     pub fn new(boot: [u8; 6]) -> Self {
         Self { boot, ..Self::default() }
+    }
+
+    /// Sets the capacity from the `maximum` that the latest input has `stated`, and from the `planned` limit of that. A grant
+    /// shows an earlier `maximum`, also on a disk of an earlier release.
+    pub(super) fn update_capacity(&mut self, accounts: &mut Accounts, [stated, planned]: [Option<f64>; 2]) {
+        let grants = accounts
+            .list_receipts()
+            .iter()
+            .filter_map(|receipt| receipt.granted.filter(|_| stated.is_some()));
+        let highest = grants.chain(stated).fold(accounts.highest_maximum, f64::max);
+        accounts.highest_maximum = highest;
+        let estimate = (highest > 0.0).then_some(highest * CAPACITY_FACTOR);
+        self.capacity = estimate.into_iter().chain(planned).reduce(f64::min);
     }
 
     fn close_cycle(&self, accounts: &mut Accounts, progress: CycleProgress) {

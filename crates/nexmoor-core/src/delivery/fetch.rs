@@ -1,12 +1,13 @@
 //! A recorder's side: lists the reports of every holder, and downloads each report once.
 //!
 //! Invariant: a holder's cursor passes a report only once its content has arrived, so a holder that omits or garbles one
-//! hides no other holder's copy.
+//! hides no other holder's copy. The ids of a bundle's batches do not cover its signature, so those count once it is verified.
 
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use super::bundle::MAX_BATCH_COUNT;
 use super::replica::{INDEX_PAGE_LENGTH, IndexPage, TIME_CURSOR, encode_selection};
 use super::{ReportId, SignedReport};
 use crate::archive::{PartStatus, RETENTION_TIME};
@@ -17,6 +18,8 @@ use crate::wire::PartKey;
 const MAX_ACTIVE_COUNT: usize = 16;
 /// The most ids that are remembered. A report with an older one is downloaded again if a holder lists it.
 const MAX_KNOWN_COUNT: usize = 1 << 18;
+/// Fewer batches fit in one chunk as they are.
+const MIN_BUNDLED_COUNT: usize = 5;
 
 #[derive(Default)]
 enum Step {
@@ -51,11 +54,20 @@ struct Holder {
     /// The Unix time of the first failure since the holder last supplied a report or finished a page. An index does not count,
     /// or a holder that lists a report and withholds it would keep its backlog for ever.
     failure_s: Option<f64>,
+    /// Whether a bundle of the current page has failed, so that one invalid batch does not withhold the others.
+    has_bundle_failed: bool,
+    /// The holder's bundles that await [`ReportFetch::finish_verification`], each with the ids of its batches.
+    unverified_bundles: Vec<(ReportId, Vec<ReportId>)>,
 }
 
 impl Holder {
+    fn is_requested(&self, id: ReportId) -> bool {
+        matches!(&self.step, Step::ReadReports { requested, .. } if requested.iter().any(|(_, other)| *other == id))
+            || self.unverified_bundles.iter().any(|(_, ids)| ids.contains(&id))
+    }
+
     fn finish_page(&mut self, is_last: bool) {
-        (self.step, self.failure_s) = (Step::Idle, None);
+        (self.step, self.failure_s, self.has_bundle_failed) = (Step::Idle, None, false);
         if is_last {
             (self.checked_s, self.finished_s, self.backlog_cycle) = (self.request_s, self.request_s, None);
         }
@@ -127,6 +139,11 @@ impl ReportFetch {
         self.holders.values().filter(is_pending).filter_map(|holder| holder.backlog_cycle).min()
     }
 
+    /// Returns whether a holder that has not failed has overdue reports which have not arrived.
+    pub fn is_backlog_arriving(&self) -> bool {
+        self.holders.values().any(|holder| holder.failure_s.is_none() && holder.backlog_cycle.is_some())
+    }
+
     /// Returns the latest Unix time for which [`Self::is_caught_up`], and from which most holders have not failed.
     pub fn find_caught_up_time(&self) -> Option<f64> {
         Some(self.find_checked_time()?.min(self.find_majority_time()?))
@@ -178,9 +195,24 @@ impl ReportFetch {
     }
 
     fn is_requested(&self, id: ReportId) -> bool {
-        self.holders.values().any(|holder| {
-            matches!(&holder.step, Step::ReadReports { requested, .. } if requested.iter().any(|(_, other)| *other == id))
-        })
+        self.holders.values().any(|holder| holder.is_requested(id))
+    }
+
+    /// States that the bundles so far are valid, except those among `refused`. Their holders are not read until then.
+    pub fn finish_verification(&mut self, refused: &[SignedReport]) {
+        let (refused_ids, mut valid_ids) =
+            (BTreeSet::from_iter(refused.iter().map(SignedReport::get_id)), Vec::new());
+        for holder in self.holders.values_mut() {
+            for (id, batch_ids) in holder.unverified_bundles.drain(..) {
+                if refused_ids.contains(&id) {
+                    holder.has_bundle_failed = true;
+                } else {
+                    valid_ids.extend(batch_ids);
+                    holder.failure_s = None;
+                }
+            }
+        }
+        valid_ids.into_iter().for_each(|id| _ = self.mark_known(id));
     }
 
     /// Polls the next part of `holder`, which is not in `self.holders`, and adds the new ones to `reports`.
@@ -192,6 +224,9 @@ impl ReportFetch {
         is_stored: &mut impl FnMut(ReportId) -> bool,
         mut poll_part: impl FnMut(PartKey) -> Result<PartStatus, E>,
     ) -> Result<(), E> {
+        if !holder.unverified_bundles.is_empty() {
+            return Ok(());
+        }
         if matches!(holder.step, Step::ReadIndex) {
             let cycle = holder.get_cursor(holder.request_s.unwrap_or_default());
             let key = PartKey { cycle, region: Some(PartKey::REPORT_INDEX_REGION) };
@@ -215,15 +250,26 @@ impl ReportFetch {
                 page.iter().filter(|(_, id)| !self.known_ids.contains(id) && !self.is_requested(*id));
             requested.extend(unknown);
             let first_serial = requested.first().map_or(0, |(serial, _)| *serial);
-            requested.retain(|(serial, _)| serial - first_serial < 32);
+            requested.retain(|(serial, _)| serial - first_serial < MAX_BATCH_COUNT as u32);
         }
         if !requested.is_empty() {
             let selection = encode_selection(&Vec::from_iter(requested.iter().map(|(serial, _)| *serial)));
-            let status = poll_part(PartKey { cycle: selection, region: Some(PartKey::REPORT_REGION) })?;
+            let is_bundled = requested.len() >= MIN_BUNDLED_COUNT && !holder.has_bundle_failed;
+            let region = if is_bundled { PartKey::BUNDLE_REGION } else { PartKey::REPORT_REGION };
+            let status = poll_part(PartKey { cycle: selection, region: Some(region) })?;
             let Some(fetched) = decode_part::<Vec<SignedReport>>(status) else { return Ok(()) };
             for signed in fetched.into_iter().flatten() {
-                let id = signed.get_id();
-                if requested.iter().any(|(_, other)| *other == id) && self.mark_known(id) {
+                let ids = signed.list_replica_ids();
+                let is_expected =
+                    !ids.is_empty() && ids.iter().all(|id| requested.iter().any(|(_, other)| other == id));
+                if matches!(signed, SignedReport::Bundle(..)) {
+                    holder.has_bundle_failed |= !is_expected;
+                    if is_expected && is_bundled {
+                        requested.retain(|(_, id)| !ids.contains(id));
+                        holder.unverified_bundles.push((signed.get_id(), ids));
+                        reports.push(signed);
+                    }
+                } else if is_expected && self.mark_known(signed.get_id()) {
                     reports.push(signed);
                     holder.failure_s = None;
                 }
@@ -243,7 +289,8 @@ impl ReportFetch {
     }
 
     /// Reads each of `holders` once in `interval_s` through `poll_part`, and returns the reports that have arrived since the
-    /// previous call, without verifying them. It skips those that `is_stored`. An error loses no report.
+    /// previous call, without verifying them. It skips those that `is_stored`. An error loses no report. The caller follows it
+    /// with [`Self::finish_verification`].
     pub fn poll_reports<E>(
         &mut self,
         unix_s: f64,

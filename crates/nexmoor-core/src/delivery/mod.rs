@@ -4,6 +4,7 @@
 //! Invariant: no round depends on this layer, and a client gets a reply only once its claim or report is durable.
 
 mod accounts;
+mod bundle;
 mod claims;
 mod collector;
 mod fallback;
@@ -17,6 +18,7 @@ mod redating;
 mod replica;
 mod replication;
 mod report;
+mod standby;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -25,6 +27,8 @@ mod transfer;
 use core::task::Poll;
 
 pub(crate) use self::accounts::Accounts;
+pub use self::bundle::ReportBundle;
+pub(crate) use self::bundle::bundle_reports;
 use self::claims::Claims;
 pub(crate) use self::claims::{Allocation, CycleView, get_cycle_bounds_ms};
 pub use self::claims::{ClaimError, Delivery, DeliveryTime, Grant, MAX_CLAIM_ID_BYTES, ReportError};
@@ -43,6 +47,8 @@ pub use self::report::{
     ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, MAX_VOLUME, PackedReport, ReportAction, ReportBatch,
     ReportId, ReportRequest, SEQUENCES_PER_CYCLE, Sequences, SignedReport, get_key_prefix,
 };
+use self::standby::CopySender;
+pub use self::standby::{MAX_COPY_WAIT, ReplicatedEntries};
 pub use self::summary::{CycleDelivery, summarize_reports};
 pub(crate) use self::transfer::get_write_interval;
 use crate::Instant;
@@ -50,14 +56,12 @@ use crate::manifest::Policy;
 use crate::storage::Store;
 use crate::time::Duration;
 
-/// A valve may deliver this multiple of the highest `maximum` in its inputs, which can state a demand instead of a capacity.
-const CAPACITY_FACTOR: f64 = 10.0;
-
 /// The state of this layer in one boot, under any manifest.
 #[derive(Default)]
 pub(crate) struct Deliveries {
     claims: Claims,
     replication: Replication,
+    copy_sender: CopySender,
     unchecked_dates: UncheckedDates,
     /// The latest cycle whose binding round has reached this device under this manifest.
     bound_cycle: Option<u64>,
@@ -81,6 +85,7 @@ impl Deliveries {
     /// Continues the boot of `predecessor`, which ran the previous manifest on another [`Store`].
     pub fn inherit_state(&mut self, predecessor: &mut Self, store: &mut Store) {
         self.claims = core::mem::take(&mut predecessor.claims);
+        self.copy_sender = core::mem::take(&mut predecessor.copy_sender);
         self.unchecked_dates = core::mem::take(&mut predecessor.unchecked_dates);
         self.revision = predecessor.revision.map(|_| store.request_revision());
     }
@@ -113,11 +118,8 @@ impl Deliveries {
     }
 
     /// Sets this device's capacity from the result of [`read_maximums`].
-    pub fn update_capacity(&mut self, store: &mut Store, [stated, planned]: [Option<f64>; 2]) {
-        let highest = &mut store.modify_accounts().highest_maximum;
-        *highest = highest.max(stated.unwrap_or(0.0));
-        let estimate = (*highest > 0.0).then_some(*highest * CAPACITY_FACTOR);
-        self.claims.capacity = estimate.into_iter().chain(planned).reduce(f64::min);
+    pub fn update_capacity(&mut self, store: &mut Store, maximums: [Option<f64>; 2]) {
+        self.claims.update_capacity(store.modify_accounts(), maximums);
     }
 
     /// Returns whether some entries have not reached the replicas.

@@ -25,8 +25,12 @@ fn write_rows<const N: usize>(rows: &[[u64; N]], bytes: &mut Vec<u8>) {
     pack_rows(&Vec::from_iter(rows.iter().map(Vec::from)), &vec![vec![0; N]; rows.len()], bytes);
 }
 
-fn read_rows<const N: usize>(row_count: usize, bytes: &mut &[u8]) -> Option<Vec<[u64; N]>> {
-    (row_count <= MAX_BATCH_ENTRY_COUNT).then_some(())?;
+fn read_rows<const N: usize>(
+    row_count: usize,
+    batch_count: usize,
+    bytes: &mut &[u8],
+) -> Option<Vec<[u64; N]>> {
+    (row_count <= batch_count * MAX_BATCH_ENTRY_COUNT).then_some(())?;
     unpack_rows(vec![vec![0; N]; row_count], bytes)?.into_iter().map(|row| row.try_into().ok()).collect()
 }
 
@@ -91,17 +95,25 @@ pub(super) fn pack_reports(reports: &[(NodeId, DeliveryReport)]) -> Vec<u8> {
 
 /// Reverses [`pack_reports`]. The reports lack their devices and boots, and the caller must verify them.
 pub(super) fn unpack_reports(bytes: &[u8]) -> Option<Vec<(NodeId, DeliveryReport)>> {
+    unpack_rows_of_batches(bytes, 1)
+}
+
+/// As [`unpack_reports`], for the entries of up to `batch_count` batches.
+pub(super) fn unpack_rows_of_batches(
+    bytes: &[u8],
+    batch_count: usize,
+) -> Option<Vec<(NodeId, DeliveryReport)>> {
     let ((report_count, mut node, mut cycle, mut start_ms), mut bytes) =
         postcard::take_from_bytes::<(usize, u32, u64, u64)>(bytes).ok()?;
-    let report_rows = read_rows::<5>(report_count, &mut bytes)?;
+    let report_rows = read_rows::<5>(report_count, batch_count, &mut bytes)?;
     let entry_count = report_rows.iter().try_fold(0_u64, |count, row| count.checked_add(row[1]))?;
-    let entry_rows = read_rows::<7>(entry_count.try_into().ok()?, &mut bytes)?;
+    let entry_rows = read_rows::<7>(entry_count.try_into().ok()?, batch_count, &mut bytes)?;
     let has_flag = |flags: u64, flag: u64| flags & (flag / ID_FLAG) != 0;
     let mut read_column = |flag, is_set| {
         let rows = entry_rows.iter().filter(|row| {
             matches!(row[0], CLAIMED | DELIVERED | REDATED) && has_flag(row[1], flag) == is_set
         });
-        Some(read_rows::<1>(rows.count(), &mut bytes)?.into_iter().flatten())
+        Some(read_rows::<1>(rows.count(), batch_count, &mut bytes)?.into_iter().flatten())
     };
     let (mut decimals, mut binaries, mut ids) =
         (read_column(BINARY_FLAG, false)?, read_column(BINARY_FLAG, true)?, read_column(ID_FLAG, true)?);

@@ -12,7 +12,7 @@ use crate::{Mesh, NodeId, ZoneId};
 pub(super) const COPY_COUNT: usize = 2;
 
 /// Returns whether the collecting sites pack the reports into batches. A smaller mesh has the airtime for each device's own
-/// signature, which rests on no committee.
+/// signature, which rests on no committee. Stored batches are verified by this rule, so it must never exclude a further mesh.
 pub(super) fn has_batches(mesh: &Mesh) -> bool {
     estimate_fetch_time(mesh) > mesh.get_policy().period / 8
 }

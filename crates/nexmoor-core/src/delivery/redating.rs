@@ -3,8 +3,9 @@
 //! Invariant: an entry is never changed, since another device may hold it. A pair of new entries replaces it, at most twice.
 
 use alloc::collections::VecDeque;
+use alloc::vec::Vec;
 
-use super::accounts::Receipt;
+use super::accounts::{NumberedEntry, Receipt};
 use super::{Accounts, CycleView, Entry, Event};
 use crate::Instant;
 use crate::manifest::Policy;
@@ -44,9 +45,20 @@ impl DatedDelivery {
     }
 }
 
-/// The outage water of this boot whose date may change.
+/// What this boot knew about the time before any other device answered.
+#[derive(Clone, Copy)]
+struct BootStart {
+    time: Instant,
+    /// By the device's own clock.
+    clock_time: Duration,
+    /// The start of the last cycle that was confirmed on this disk.
+    confirmed_ms: u64,
+}
+
+/// The outage water whose date may change.
 #[derive(Default)]
 pub(super) struct UncheckedDates {
+    start: Option<BootStart>,
     /// Of the latest binding round.
     reference: Option<TimeReference>,
     /// Those that the next binding round dates, newest first.
@@ -62,6 +74,37 @@ impl UncheckedDates {
         if !self.reference.is_some_and(|reference| delivery.matches_time(entry.start_ms, reference, period)) {
             self.deliveries.push_front(delivery);
             self.deliveries.truncate(MAX_DELIVERY_COUNT);
+        }
+    }
+
+    /// Remembers the outage water of each earlier boot that has dated some to after the true start of this one. That proves its
+    /// clock wrong, and this boot's clock has continued it if that puts the water after the last confirmed cycle.
+    fn insert_earlier_deliveries(
+        &mut self,
+        accounts: &Accounts,
+        boot: [u8; 6],
+        reference: TimeReference,
+        period: Duration,
+    ) {
+        let Some(BootStart { time: report_time, clock_time, confirmed_ms }) = self.start else { return };
+        let entries =
+            Vec::from_iter(accounts.list_entries(0).filter(|own| own.entry.start_ms == own.entry.end_ms));
+        let is_billed = |own: &&NumberedEntry| match own.entry.event {
+            Event::Delivered { id, .. } => {
+                entries.iter().all(|other| other.entry != Entry { event: Event::Redated { id }, ..own.entry })
+            }
+            _ => false,
+        };
+        let billed = Vec::from_iter(entries.iter().filter(|own| own.boot != boot).filter(is_billed));
+        let latest_ms = (compute_mesh_time(reference, report_time) + period).as_millis() as u64;
+        let is_misdated = |boot| billed.iter().any(|own| own.boot == boot && own.entry.start_ms > latest_ms);
+        for &&NumberedEntry { entry, .. } in billed.iter().rev().filter(|own| is_misdated(own.boot)) {
+            let age = clock_time.checked_sub(Duration::from_millis(entry.start_ms));
+            let delivery =
+                age.map(|age| DatedDelivery { entry, report_time, age, original_ms: entry.start_ms });
+            self.deliveries.extend(
+                delivery.filter(|own| own.compute_time(reference) >= Duration::from_millis(confirmed_ms)),
+            );
         }
     }
 
@@ -86,10 +129,15 @@ impl UncheckedDates {
         view: &CycleView,
         (policy, mesh_time): (&Policy, Duration),
     ) -> bool {
+        let confirmed_ms = accounts.open_start_ms.unwrap_or(0);
+        self.start.get_or_insert(BootStart { time: view.times[0], clock_time: mesh_time, confirmed_ms });
         if !view.has_binding_round() {
             return false;
         }
         let (reference, mut has_changed) = ((view.times[0], mesh_time), false);
+        if self.reference.is_none() {
+            self.insert_earlier_deliveries(accounts, boot, reference, policy.period);
+        }
         self.update_reference(reference, policy.period);
         while let Some(&delivery @ DatedDelivery { entry, original_ms, .. }) = self.deliveries.back()
             && let Event::Delivered { id, .. } = entry.event

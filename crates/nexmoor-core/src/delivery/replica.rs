@@ -7,6 +7,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::standby::StandbyCopies;
 use super::{KeyPrefix, ReportId, SignedReport, format1};
 use crate::archive::RETENTION_TIME;
 use crate::crypto::{Digest, encode_value};
@@ -48,6 +49,9 @@ pub(crate) enum ReplicaChange {
     /// With [`HeldReport::owner`] and [`HeldReport::arrival_s`].
     Stored(KeyPrefix, u64, SignedReport),
     HandedOver(ReportId),
+    /// A neighbor's standby copy has arrived, or has been dropped.
+    Copied(SignedReport),
+    Released(ReportId),
 }
 
 struct HeldReport {
@@ -70,6 +74,7 @@ impl HeldReport {
 #[derive(Default)]
 pub(crate) struct Replica {
     generation: [u8; 6],
+    pub(super) standby: StandbyCopies,
     /// By serial number, which follows the order of arrival.
     reports: BTreeMap<u32, HeldReport>,
     serials: BTreeMap<ReportId, u32>,
@@ -176,8 +181,11 @@ impl Replica {
         core::mem::take(&mut self.acknowledgments[2])
     }
 
-    /// Returns when the unsaved changes may be written, if there are any.
+    /// Returns when the unsaved changes may be written, if there are any. A client waits for a standby copy.
     pub(super) fn find_write_time(&self) -> Option<Instant> {
+        if self.standby.has_unsaved_copy() {
+            return Some(Instant(0));
+        }
         (!self.unsaved_ids.is_empty() || !self.unsaved_removals.is_empty()).then_some(self.next_write_time)
     }
 
@@ -198,6 +206,11 @@ impl Replica {
         changes.extend(
             unsaved.map(|held| ReplicaChange::Stored(held.owner, held.arrival_s, held.signed.clone())),
         );
+        let copies = Vec::from_iter(self.standby.take_unsaved_copies().map(ReplicaChange::Copied));
+        if !changes.is_empty() || !copies.is_empty() {
+            changes
+                .extend(self.standby.unsaved_releases.drain(..).map(ReplicaChange::Released).chain(copies));
+        }
         let [queued, outstanding, due] = &mut self.acknowledgments;
         if changes.is_empty() { due } else { outstanding }.append(queued);
         changes
@@ -219,6 +232,7 @@ impl Replica {
         };
         let former = format1_changes.into_iter().map(|change| (convert_change(change), false));
         let (mut known_ids, mut reports) = (BTreeSet::new(), Vec::new());
+        let (mut released_ids, mut copies) = (BTreeSet::new(), Vec::new());
         for (change, is_saved) in former.chain(changes.into_iter().map(|change| (change, true))).rev() {
             match change {
                 ReplicaChange::HandedOver(id) => _ = known_ids.insert(id),
@@ -226,7 +240,13 @@ impl Replica {
                     reports.push((arrival_s, owner, signed, is_saved));
                 }
                 ReplicaChange::Stored(..) => {}
+                ReplicaChange::Released(id) => _ = released_ids.insert(id),
+                ReplicaChange::Copied(signed) if released_ids.insert(signed.get_id()) => copies.push(signed),
+                ReplicaChange::Copied(_) => {}
             }
+        }
+        for signed in copies.into_iter().rev().filter(|signed| !known_ids.contains(&signed.get_id())) {
+            self.standby.insert_copy(None, signed);
         }
         reports.reverse();
         reports.sort_by_key(|(arrival_s, ..)| *arrival_s);

@@ -28,7 +28,7 @@ const HANDOVER_CHUNK_COUNT: u32 = 8;
 /// While no collector acknowledges, one attempt in this many goes straight to the replicas.
 const DIRECT_ATTEMPT_INTERVAL: usize = 4;
 /// The most bytes in a request to a replica. The longest batch has 256 entries of 35 bytes.
-const MAX_REQUEST_BYTES: usize = 12 * CHUNK_BYTES;
+pub(super) const MAX_REQUEST_BYTES: usize = 12 * CHUNK_BYTES;
 
 /// Returns whether a further round has had its time since the binding one. All devices behind an outage report at once, and
 /// their reports would delay that round.
@@ -97,7 +97,7 @@ impl OwnTransfer {
 pub(super) struct Replication {
     own: Option<OwnTransfer>,
     /// The consecutive transfers that have expired without an acknowledgment.
-    failure_count: usize,
+    pub failure_count: usize,
     /// The highest sequence number in an acknowledged report. A ledger with that report knows which earlier ones it lacks.
     pub announced_sequence: u64,
     /// Since when this device's next request has been due, without a pause.
@@ -124,6 +124,9 @@ impl Deliveries {
     ) {
         match request.action {
             ReportAction::Store => self.store_reports(runtime, replica, sender, request),
+            ReportAction::Keep(replicated) => {
+                self.keep_copies(runtime, replica, (sender, request), replicated)
+            }
             ReportAction::Collect => self.replication.collector.handle_request(runtime, sender, request),
             ReportAction::Sign => _ = handle_sign_request(runtime, sender, &request.reports),
         }
@@ -145,7 +148,7 @@ impl Deliveries {
             return send_acknowledgment(runtime, sender, id, ConfirmationStatus::Unable);
         }
         let mesh = &environment.mesh;
-        for signed in reports {
+        for signed in reports.iter().filter(|signed| !matches!(signed, SignedReport::Bundle(..))) {
             // Only a recorder can verify a report of a former manifest, and has the time for a pairing for each device.
             let owner = match signed.has_known_signers(mesh) && !matches!(signed, SignedReport::Aggregate(..))
             {
@@ -385,6 +388,7 @@ impl Deliveries {
         if self.has_backlog(&runtime.store) || self.replication.own.is_some() {
             self.advance_own_transfer(runtime, replica, is_binding_round_complete);
         }
+        self.advance_standby_copies(runtime, replica);
         let collector = &mut self.replication.collector;
         if collector.is_active() {
             collector.follow_cycle(&runtime.environment);

@@ -6,9 +6,9 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::format1;
 use super::packing::{pack_reports, unpack_reports};
-use super::placement::get_batch_threshold;
+use super::placement::{get_batch_threshold, has_batches};
+use super::{ReplicatedEntries, ReportBundle, format1};
 use crate::crypto::{AggregateSignature, Digest, Signature, Verifier};
 use crate::environment::Environment;
 use crate::manifest::Policy;
@@ -38,6 +38,8 @@ pub type KeyPrefix = [u8; 8];
 pub type ClaimHash = [u8; 8];
 /// The hash of a [`SignedReport`].
 pub type ReportId = [u8; 8];
+/// The hash of a batch's signature.
+pub(super) type SignatureHash = [u8; 8];
 
 /// What has happened at a device in a cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -212,9 +214,9 @@ impl PackedReport {
 /// The packed reports of some devices of one shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReportBatch {
-    manifest_version: u32,
-    shard: ZoneId,
-    bytes: Vec<u8>,
+    pub(super) manifest_version: u32,
+    pub(super) shard: ZoneId,
+    pub(super) bytes: Vec<u8>,
 }
 
 impl Statement for ReportBatch {
@@ -238,12 +240,44 @@ impl ReportBatch {
     }
 
     fn unpack_reports(&self, mesh: &Mesh) -> Option<Vec<(NodeId, DeliveryReport)>> {
-        let complete_report = |(node, report): (NodeId, DeliveryReport)| {
-            (mesh.has_node(node) && mesh.get_node_shard(node) == self.shard && report.is_well_formed())
-                .then(|| (node, DeliveryReport { device: get_key_prefix(mesh, node), ..report }))
-        };
-        unpack_reports(&self.bytes)?.into_iter().map(complete_report).collect()
+        complete_rows(mesh, unpack_reports(&self.bytes)?)
+            .filter(|rows| rows.iter().all(|(node, _)| mesh.get_node_shard(*node) == self.shard))
     }
+}
+
+/// Returns the unpacked `rows` with their devices, if all are well formed.
+fn complete_rows(mesh: &Mesh, rows: Vec<(NodeId, DeliveryReport)>) -> Option<Vec<(NodeId, DeliveryReport)>> {
+    let complete_report = |(node, report): (NodeId, DeliveryReport)| {
+        (mesh.has_node(node) && report.is_well_formed())
+            .then(|| (node, DeliveryReport { device: get_key_prefix(mesh, node), ..report }))
+    };
+    rows.into_iter().map(complete_report).collect()
+}
+
+/// Returns whether `signature` is the sum of the signatures of the devices of `rows`, each on its own row.
+fn verify_rows(
+    mesh: &Mesh,
+    verifier: &dyn Verifier,
+    rows: &[(NodeId, DeliveryReport)],
+    signature: &AggregateSignature,
+) -> bool {
+    let build_pair = |(node, report): &(NodeId, DeliveryReport)| {
+        Some((mesh.get_manifest().get_vote_keys(*node)?.1?, compute_row_digest(mesh, *node, report)))
+    };
+    match rows.iter().map(build_pair).collect::<Option<Vec<_>>>().as_deref() {
+        None | Some([]) => false,
+        Some([(key, digest)]) => verifier.verify_aggregate(&[*key], *digest, signature),
+        Some(pairs) => signature.verify_each(pairs),
+    }
+}
+
+pub(super) fn hash_signature(signature: &AggregateSignature) -> SignatureHash {
+    Digest::compute("batch signature", signature).to_prefix()
+}
+
+/// Returns the id of a [`SignedReport::Aggregate`]. A bundle has only the hash of that signature.
+pub(super) fn compute_batch_id(batch: &ReportBatch, signature_hash: SignatureHash) -> ReportId {
+    Digest::compute("batch id", &(batch, signature_hash)).to_prefix()
 }
 
 /// Reports with their signatures, which have not been verified.
@@ -253,10 +287,12 @@ pub enum SignedReport {
     Format1(format1::SignedReport),
     /// One report with its device's signature.
     Device(PackedReport, Signature),
-    /// A shard's reports with the certificate of its planned collecting site. It is valid only in a mesh without BLS keys.
+    /// A shard's reports with the certificate of its planned collecting site. It is valid only in a large mesh without BLS keys.
     Batch(ReportBatch, Signatures),
     /// A shard's reports with the sum of their own devices' BLS signatures, so that no other device can alter one.
     Aggregate(ReportBatch, AggregateSignature),
+    /// Several of those with the sum of their signatures. Only a recorder gets this form.
+    Bundle(ReportBundle, AggregateSignature),
 }
 
 /// Returns the [`KeyPrefix`] of `node`, which must be a device of `mesh`.
@@ -295,7 +331,16 @@ impl SignedReport {
     pub fn get_id(&self) -> ReportId {
         match self {
             Self::Format1(signed) => signed.get_id(),
+            Self::Aggregate(batch, signature) => compute_batch_id(batch, hash_signature(signature)),
             _ => Digest::compute("signed report id", self).to_prefix(),
+        }
+    }
+
+    /// Returns the ids under which the replicas list this content: its own, or those of a bundle's batches.
+    pub fn list_replica_ids(&self) -> Vec<ReportId> {
+        match self {
+            Self::Bundle(bundle, _) => bundle.list_batch_ids(),
+            _ => Vec::from([self.get_id()]),
         }
     }
 
@@ -307,6 +352,9 @@ impl SignedReport {
             | Self::Batch(ReportBatch { bytes, .. }, _)
             | Self::Aggregate(ReportBatch { bytes, .. }, _) => {
                 Some(unpack_reports(bytes)?.into_iter().map(|(_, report)| report).collect())
+            }
+            Self::Bundle(bundle, _) => {
+                Some(bundle.unpack_rows()?.into_iter().map(|(_, report)| report).collect())
             }
         }
     }
@@ -324,6 +372,7 @@ impl SignedReport {
             Self::Batch(batch, _) | Self::Aggregate(batch, _) => {
                 batch.manifest_version == mesh.get_manifest().version
             }
+            Self::Bundle(bundle, _) => bundle.manifest_version == mesh.get_manifest().version,
         }
     }
 
@@ -341,25 +390,20 @@ impl SignedReport {
             Self::Batch(batch, signatures) => {
                 let is_certified = self.has_known_signers(mesh)
                     && !mesh.get_manifest().has_aggregation_keys()
+                    && has_batches(mesh)
                     && mesh.get_shards().contains(&batch.shard)
                     && get_batch_threshold(mesh, batch.shard).is_met(mesh, &signatures.list_signers())
                     && signatures.verify(mesh, verifier, batch.get_digest(mesh));
                 return is_certified.then(|| batch.unpack_reports(mesh))?;
             }
             Self::Aggregate(batch, signature) => {
-                let reports = self.has_known_signers(mesh).then(|| batch.unpack_reports(mesh))??;
-                let build_pair = |(node, report): &(NodeId, DeliveryReport)| {
-                    Some((
-                        mesh.get_manifest().get_vote_keys(*node)?.1?,
-                        compute_row_digest(mesh, *node, report),
-                    ))
-                };
-                let is_valid = match &reports.iter().map(build_pair).collect::<Option<Vec<_>>>()?[..] {
-                    [] => false,
-                    [(key, digest)] => verifier.verify_aggregate(&[*key], *digest, signature),
-                    pairs => signature.verify_each(pairs),
-                };
-                return is_valid.then_some(reports);
+                let rows = self.has_known_signers(mesh).then(|| batch.unpack_reports(mesh))?;
+                return rows.filter(|rows| verify_rows(mesh, verifier, rows, signature));
+            }
+            Self::Bundle(bundle, signature) => {
+                let rows =
+                    self.has_known_signers(mesh).then(|| complete_rows(mesh, bundle.unpack_rows()?))?;
+                return rows.filter(|rows| verify_rows(mesh, verifier, rows, signature));
             }
         };
         let node = find_device(mesh, report.device)?;
@@ -376,6 +420,8 @@ pub enum ReportAction {
     Collect,
     /// As a member of the sender's own site: vote for the batch of the reports.
     Sign,
+    /// As a neighbor: drop the standby copies of these entries, and acknowledge once those of the reports are durable.
+    Keep(ReplicatedEntries),
 }
 
 /// Reports on their way to the replicas.

@@ -355,6 +355,29 @@ fn converted_accounts_send_their_former_reports_and_close_their_open_claim() {
     assert_eq!([cycles[&5].delivered, cycles[&7].delivered, cycles[&7].unreported], [1.0, 1.75, 0.0]);
 }
 
+/// The open claim of cycle 7 has a grant of 2.
+#[test]
+fn a_small_maximum_after_an_upgrade_or_a_new_plan_refuses_no_volume_near_an_earlier_grant() {
+    for (maximums, claim_id, time) in [
+        ([Some(0.001), None], [6; 8], DeliveryTime::Claim),
+        ([Some(0.001), None], [9; 8], DeliveryTime::Age(Duration::ZERO)),
+        ([Some(0.001); 2], [6; 8], DeliveryTime::Claim),
+    ] {
+        let format1::Report { boot, first_cycle, first_index, previous_total, entries, .. } =
+            create_format1_report().report;
+        let account =
+            format1::Account { boot, first_cycle, first_index, previous_total, entries, replicated_end: 5 };
+        let mut accounts =
+            Accounts::from(format1::Accounts { accounts: Vec::from([account]), ..Default::default() });
+        let (policy, mut claims) = (create_policy(), create_boot(0));
+        claims.update_capacity(&mut accounts, maximums);
+        let replies = [4e6, 2.1].map(|volume| {
+            claims.report_delivery(&mut accounts, (1, &policy, PERIOD * 8), (claim_id, volume), time).is_ok()
+        });
+        assert_eq!(replies, [false, true], "{maximums:?}, {time:?}");
+    }
+}
+
 #[test]
 fn entries_of_a_former_schedule_are_dated_by_their_time() {
     let (former, mut policy) = (create_policy(), Policy { period: PERIOD * 3, ..create_policy() });
@@ -539,6 +562,7 @@ fn fetch_reports(
                 Ok(PartStatus::Complete(encode_value(&reports)))
             },
         );
+        fetch.finish_verification(&[]);
         new_count += reports.len();
     }
     (new_count, transfer_count)

@@ -88,6 +88,8 @@ pub(crate) enum Topic {
     /// From a device to its collector, and from that to its signers.
     CollectedReports,
     SignReports,
+    /// From a device to a neighbor.
+    StandbyCopy,
 }
 
 /// The value of a topic.

@@ -32,11 +32,13 @@ impl PartKey {
     pub const STEP_REGION: ZoneId = ZoneId(u32::MAX - 7);
     /// The `region` that names signed reports of the asked device's own entries, after the sequence number in `cycle`.
     pub const HISTORY_REGION: ZoneId = ZoneId(u32::MAX - 8);
+    /// As [`Self::REPORT_REGION`], with the batches merged into a [`ReportBundle`](crate::delivery::ReportBundle).
+    pub const BUNDLE_REGION: ZoneId = ZoneId(u32::MAX - 9);
 
     /// Returns whether the part is about delivery reports or health, so that the content may differ when it is fetched
     /// again.
     pub(crate) fn has_reports(self) -> bool {
-        self.region.is_some_and(|region| (Self::HISTORY_REGION..=Self::REPORT_INDEX_REGION).contains(&region))
+        self.region.is_some_and(|region| (Self::BUNDLE_REGION..=Self::REPORT_INDEX_REGION).contains(&region))
     }
 }
 

@@ -252,7 +252,7 @@ fn a_running_recorder_fetches_the_reports_that_a_restored_ledger_lacks() {
     }
 }
 
-/// The valve delivers 1 in each of 30 cycles of 5 minutes. No holder keeps the first cycles until the end.
+/// The valve delivers 1 in each of 30 cycles of 5 minutes. No holder has the first cycles in its memory at the end.
 #[test]
 fn a_long_absence_of_the_recorder_loses_no_volume_and_a_new_ledger_bills_none_of_the_earlier_ones() {
     let mut simulation = Simulation::new(&build_short_scenario(9, 30, 300.0), 1).unwrap();
@@ -265,6 +265,10 @@ fn a_long_absence_of_the_recorder_loses_no_volume_and_a_new_ledger_bills_none_of
     }
     record_interval(&mut simulation, &file, 8800.0, 8890.0);
     record_interval(&mut simulation, &new_file, 8890.0, 8990.0);
+    assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 30);
+    // The water is billed without its rounds too.
+    let first_cycle = simulation.get_first_cycle();
+    let file = file.copy_without_cycles(&format!("cycle BETWEEN {first_cycle} + 1 AND {first_cycle} + 10"));
     let volumes = sum_volumes(&file);
     assert!(volumes.delivered == 30.0 && volumes.recovered == 0.0, "{volumes:?}");
     let delivered = read_numbers(&file, &create_options(Grouping::Cycle, None), "delivered");
@@ -419,7 +423,8 @@ fn a_ledger_of_format_version_2_takes_reports_and_keeps_the_users_tables() {
     record_interval(&mut simulation, &file, 0.0, 59.0);
     let file = file.copy_and_alter(
         "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; DROP TABLE log_identity; PRAGMA user_version = 2;
-        DROP TABLE delivery_signatures; DROP TABLE delivery_sequences; DROP TABLE delivery_gaps; DROP TABLE delivery_progress; DROP TABLE delivery_ends;
+        DROP TABLE delivery_signatures; DROP TABLE delivery_batches;
+        DROP TABLE delivery_sequences; DROP TABLE delivery_gaps; DROP TABLE delivery_progress; DROP TABLE delivery_ends;
         CREATE TABLE reports AS SELECT cycle FROM cycles; CREATE TABLE log (message TEXT)",
     );
     assert_eq!(sum_volumes(&file).delivered, 0.0);

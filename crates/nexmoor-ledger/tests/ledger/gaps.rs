@@ -87,6 +87,7 @@ fn record_lossy_mesh(radio_profile: &str, cycle_duration_s: f64, duty_cycle_ppm:
             _ => None,
         }));
     let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    assert!(!settled_rounds.is_empty(), "too few cycles are bound");
     let recorded_rounds = BTreeSet::from_iter(rows.iter().map(|row| row.round));
     assert!(settled_rounds.is_subset(&recorded_rounds), "{settled_rounds:?}; recorded {recorded_rounds:?}");
     let verification = file.verify_against(&simulation).unwrap();
@@ -118,18 +119,24 @@ fn records_a_mesh_whose_rounds_exceed_the_airtime_budget() {
 
 #[test]
 fn readings_in_every_short_cycle_leave_the_cycles_their_binding_rounds() {
+    assert_short_cycles_are_bound(2.5);
+}
+
+fn assert_short_cycles_are_bound(cycle_duration_s: f64) {
     let options = GenerateOptions {
         cycle_count: 60,
-        cycle_duration_s: 2.5,
+        cycle_duration_s,
         input_window_s: 1.0,
         radio_profile: "wisun_ofdm_1200".into(),
         ..GenerateOptions::new(Kind::Calm, 12, 1)
     };
     let (mut simulation, file) =
         (Simulation::new(&generate_scenario(&options).unwrap(), 1).unwrap(), TemporaryLedger::new());
-    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 150.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0))
+        .record_until(&mut file.create_recorder(), 60.0 * cycle_duration_s);
     let verification = file.verify_against(&simulation).unwrap();
-    assert!(verification.valid_cycle_count >= 54 && verification.gaps.is_empty(), "{verification:?}");
+    assert!(verification.valid_cycle_count >= 54, "too few cycles are bound: {verification:?}");
+    assert!(verification.gaps.is_empty(), "{verification:?}");
 }
 
 /// The list of used cycles has absorbed these gaps, and each restart runs a round that binds no cycle.
@@ -203,7 +210,7 @@ fn record_saturated_mesh(node_count: usize, cycle_duration_s: f64, end_s: f64) -
             _ => None,
         }));
     let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
-    assert!(settled_rounds.len() >= 10, "{settled_rounds:?}");
+    assert!(settled_rounds.len() >= 10, "too few cycles are bound: {settled_rounds:?}");
     rows.iter().filter(|row| settled_rounds.contains(&row.round)).count() as f64 / settled_rounds.len() as f64
 }
 
@@ -224,5 +231,57 @@ fn the_last_round_before_a_long_outage_is_recorded_at_once() {
 #[test]
 fn another_device_records_most_rounds_of_a_saturated_mesh() {
     let share = record_saturated_mesh(40, 4.5, 400.0);
+    assert!(share >= 0.8, "{share}");
+}
+
+/// The recorder's device holds no rounds in the larger mesh. Every device restarts during the stop.
+#[test]
+fn a_recorder_that_stops_for_a_day_records_every_round_and_the_holders_memory_stays_flat() {
+    for node_count in [4, 20] {
+        let scenario = build_short_scenario(node_count, 1, 1200.0);
+        let scenario = scenario.add_fault(FaultKind::Crash, 0..node_count as u32, 43_500.0, 43_510.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        let (mesh, holders) =
+            (simulation.get_mesh().clone(), simulation.get_agent(NodeId(0)).unwrap().list_archive_holders());
+        let node = mesh.get_nodes().find(|node| !holders.contains(node)).unwrap_or_default();
+        SimulatedAgent::new(&mut simulation, node).record_until(&mut file.create_recorder(), 30.0);
+        let [early_bytes, late_bytes] = [12_100.0, 86_500.0].map(|time_s| {
+            simulation.run_until(time_s);
+            simulation.get_agent(holders[0]).unwrap().count_archive_bytes()
+        });
+        assert!(late_bytes < early_bytes * 3 / 2, "{early_bytes} bytes grew to {late_bytes}");
+        SimulatedAgent::new(&mut simulation, node).record_until(&mut file.create_recorder(), 86_700.0);
+        let verification = file.verify_against(&simulation).unwrap();
+        assert_eq!((verification.valid_cycle_count, verification.gaps), (73, vec![]), "{node_count} devices");
+    }
+}
+
+// A round binds only a cycle that has not ended. The following periods are shorter than most rounds of their meshes.
+
+#[test]
+#[should_panic(expected = "too few cycles are bound")]
+fn known_issue_a_lossy_mesh_binds_hardly_any_cycle_of_1250_ms() {
+    assert!(
+        (10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 1.25, 1_000_000)),
+        "too few cycles are bound"
+    );
+}
+
+#[test]
+#[should_panic(expected = "too few cycles are bound")]
+fn known_issue_readings_in_every_cycle_of_2_s_leave_many_cycles_unbound() {
+    assert_short_cycles_are_bound(2.0);
+}
+
+#[test]
+#[should_panic(expected = "too few cycles are bound")]
+fn known_issue_a_holder_of_a_saturated_mesh_gets_hardly_any_round_of_1250_ms() {
+    assert_eq!(record_saturated_mesh(12, 1.25, 160.0), 1.0);
+}
+
+#[test]
+#[should_panic(expected = "too few cycles are bound")]
+fn known_issue_a_saturated_mesh_of_40_devices_binds_hardly_any_cycle_of_3_s() {
+    let share = record_saturated_mesh(40, 3.0, 400.0);
     assert!(share >= 0.8, "{share}");
 }

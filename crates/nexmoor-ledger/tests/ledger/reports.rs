@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::crypto::{SoftwareVerifier, decode_value};
-use nexmoor_core::delivery::{ReportError, SignedReport};
+use nexmoor_core::crypto::{SoftwareVerifier, decode_value, encode_value};
+use nexmoor_core::delivery::{Event, ReportBatch, ReportError, SignedReport};
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::PartKey;
 use nexmoor_ledger::{Grouping, MissingReports, Recorder, export_csv};
@@ -173,6 +173,69 @@ fn build_backlog() -> (Simulation, TemporaryLedger, f64) {
     }
     simulation.run_until(740.0);
     (simulation, file, total)
+}
+
+fn list_signed_reports(file: &TemporaryLedger) -> Vec<SignedReport> {
+    let connection = rusqlite::Connection::open(&file.path).unwrap();
+    let mut statement = connection.prepare("SELECT content FROM delivery_signatures").unwrap();
+    let rows = statement.query_map([], |row| row.get::<_, Vec<u8>>(0)).unwrap();
+    rows.map(|content| decode_value(&content.unwrap()).unwrap()).collect()
+}
+
+#[test]
+fn a_backlog_arrives_in_bundles_and_a_restarted_recorder_fetches_none_again() {
+    let (mut simulation, file, total) = build_backlog();
+    record_interval(&mut simulation, &file, 740.0, 830.0);
+    let bundles = Vec::from_iter(
+        list_signed_reports(&file).into_iter().filter(|signed| matches!(signed, SignedReport::Bundle(..))),
+    );
+    assert!(!bundles.is_empty() && (sum_volumes(&file).delivered - total).abs() < 1e-9);
+    record_interval(&mut simulation, &file, 830.0, 950.0);
+    let ids = Vec::from_iter(list_signed_reports(&file).iter().flat_map(SignedReport::list_replica_ids));
+    assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len());
+}
+
+/// Each bundle has the expected rows, and the signature of another one.
+#[test]
+fn the_batches_of_a_bundle_with_an_invalid_signature_are_fetched_one_by_one() {
+    let (mut simulation, file, total) = build_backlog();
+    let alter_part = |key: PartKey, bytes: &mut Vec<u8>| match key.region {
+        Some(PartKey::BUNDLE_REGION) => {
+            let mut reports: Vec<SignedReport> = decode_value(bytes).unwrap();
+            for signed in &mut reports {
+                if let SignedReport::Bundle(_, signature) = signed {
+                    *signature = signature.add_signature(signature).unwrap();
+                }
+            }
+            *bytes = encode_value(&reports);
+        }
+        Some(PartKey::HISTORY_REGION) => bytes.clear(),
+        _ => {}
+    };
+    let corrupt_holders = simulation.get_mesh().get_nodes().collect();
+    SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+        .record_until(&mut file.create_recorder(), 890.0);
+    assert!(list_signed_reports(&file).iter().all(|signed| !matches!(signed, SignedReport::Bundle(..))));
+    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
+}
+
+#[test]
+fn a_site_cannot_certify_a_batch_in_a_mesh_that_sends_none() {
+    let mut simulation = Simulation::new(&build_short_scenario(9, 1, 60.0), 1).unwrap();
+    let (mesh, file) = (simulation.get_mesh().clone(), TemporaryLedger::new());
+    deliver_water(&mut simulation, NodeId(0), 20.0, Some(1.0));
+    record_interval(&mut simulation, &file, 20.0, 59.0);
+    let SignedReport::Device(packed, _) = list_signed_reports(&file).remove(0) else {
+        panic!("a batch was sent")
+    };
+    // The row of a device's own report is that of node 0.
+    let (_, _, rows): ([u8; 8], [u8; 6], Vec<u8>) = decode_value(&encode_value(&packed)).unwrap();
+    let shard = mesh.get_node_shard(NodeId(0));
+    let batch: ReportBatch =
+        decode_value(&encode_value(&(mesh.get_manifest().version, shard, rows))).unwrap();
+    let members = &mesh.get_first_configuration().get_collecting_site(&mesh, shard).members;
+    let signatures = simulation.get_plan().certify_statement(batch.clone(), members).signatures.clone();
+    assert_eq!(SignedReport::Batch(batch, signatures).verify_reports(&mesh, &SoftwareVerifier), None);
 }
 
 #[test]
@@ -409,9 +472,16 @@ fn outage_water_under_a_right_clock_keeps_its_cycle_although_the_mesh_returns_wi
 }
 
 #[test]
+fn outage_water_under_a_clock_that_is_ahead_is_billed_in_its_true_cycle_after_a_restart() {
+    for offset_s in [360.0, 86_400.0] {
+        assert_eq!(bill_misdated_water(offset_s, true), REDATED_VOLUMES, "offset_s = {offset_s}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the water is misdated")]
-fn known_issue_outage_water_under_a_wrong_clock_stays_misdated_after_a_restart() {
-    assert_eq!(bill_misdated_water(360.0, true), REDATED_VOLUMES, "the water is misdated");
+fn known_issue_outage_water_under_a_clock_that_is_behind_stays_misdated_after_a_restart() {
+    assert_eq!(bill_misdated_water(-86_400.0, true), REDATED_VOLUMES, "the water is misdated");
 }
 
 #[test]
@@ -487,6 +557,38 @@ fn a_device_that_is_retired_while_it_is_cut_off_is_billed_once_a_former_neighbor
     assert_eq!(bill_retired_valve(&build_short_scenario(9, 10, 60.0), 0, 599.0), 1.5);
 }
 
+/// The valve delivers 1.5 and is cut off for good, before or after the reply to its report. It is then replaced.
+fn bill_replaced_valve(is_reply_first: bool) -> f64 {
+    let scenario = build_short_scenario(9, 10, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 30.0);
+    simulation.claim_cycle(VALVE, "claim").unwrap().unwrap();
+    simulation.run_until(60.2);
+    if !is_reply_first {
+        isolate_valve(&mut simulation, 400.0);
+    }
+    simulation.report_delivery(VALVE, "claim", 1.5, NOW).unwrap().unwrap();
+    simulation.wait_for_delivery_copy(VALVE, "claim");
+    if is_reply_first {
+        isolate_valve(&mut simulation, 400.0);
+    }
+    simulation.plan_update(&scenario.deployment, &[VALVE.0.to_string()]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 480.0, 599.0);
+    sum_volumes(&file).delivered
+}
+
+#[test]
+fn a_device_that_is_replaced_at_the_reply_to_its_report_is_billed() {
+    assert_eq!(bill_replaced_valve(true), 1.5);
+}
+
+#[test]
+#[should_panic(expected = "the report is not billed")]
+fn known_issue_a_device_that_is_replaced_before_it_reaches_a_neighbor_is_not_billed() {
+    assert_eq!(bill_replaced_valve(false), 1.5, "the report is not billed");
+}
+
 /// Devices 7 and 8 are cut off together until 300 s, so each is the other's only replica. Both are retired meanwhile.
 #[test]
 fn retired_devices_that_have_acknowledged_each_others_reports_are_billed() {
@@ -525,25 +627,53 @@ fn a_retired_device_sends_a_backlog_of_several_messages_in_short_frames() {
     assert_eq!(bill_retired_valve(&scenario, 10, 2399.0), 4.0);
 }
 
-/// The disk is lost one second after the first reply, or at once after the first one that states a second copy.
-#[test]
-fn a_report_that_is_confirmed_as_replicated_outlasts_its_disk_and_no_other_is_confirmed_so() {
-    for waits_for_copy in [false, true] {
-        let (mut simulation, file) =
-            (Simulation::new(&build_short_scenario(9, 4, 60.0), 1).unwrap(), TemporaryLedger::new());
-        simulation.run_until(60.5);
-        let is_replicated = |simulation: &mut Simulation| {
-            simulation.report_delivery(VALVE, "outage", 0.5, NOW).unwrap().unwrap().is_replicated
-        };
-        while !is_replicated(&mut simulation) && waits_for_copy {
-            assert!(simulation.get_time_s() < 120.0, "the report is not replicated");
-            simulation.run_for(0.05);
-        }
-        let (is_confirmed, time_s) = (is_replicated(&mut simulation), simulation.get_time_s());
-        simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], time_s, time_s + 1.0)).unwrap();
-        record_interval(&mut simulation, &file, time_s + 1.0, 239.0);
-        assert_eq!([is_confirmed, sum_volumes(&file).delivered == 0.5], [waits_for_copy; 2]);
+/// The valve reports in the input window, without a timeout. Its disk is lost at the reply.
+/// Returns whether the reply stated a second copy, and the bill.
+fn lose_disk_at_reply(is_cut_off: bool, has_power_failure: bool) -> (bool, f64) {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 8, 60.0), 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(60.2);
+    if is_cut_off {
+        isolate_valve(&mut simulation, 70.0);
     }
+    simulation.report_delivery(VALVE, "lost", 0.5, NOW).unwrap().unwrap();
+    let (is_replicated, time_s) = (simulation.wait_for_delivery_copy(VALVE, "lost"), simulation.get_time_s());
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], time_s, time_s + 1.0)).unwrap();
+    if has_power_failure {
+        simulation.inject_fault(&Fault::new(FaultKind::Crash, 0..8, time_s, time_s + 1.0)).unwrap();
+    }
+    // The empty disk repeats the sequence number, and the replicas acknowledge that.
+    simulation.run_until(90.0);
+    simulation.report_delivery(VALVE, "later", 2.0, NOW).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 90.0, 359.0);
+    (is_replicated, sum_volumes(&file).delivered)
+}
+
+#[test]
+fn a_confirmed_report_outlasts_its_disk_and_a_power_failure() {
+    assert_eq!(
+        [false, true].map(|has_power_failure| lose_disk_at_reply(false, has_power_failure)),
+        [(true, 2.5); 2]
+    );
+}
+
+#[test]
+#[should_panic(expected = "the confirmed report is lost")]
+fn known_issue_a_confirmed_report_of_a_device_without_a_link_is_lost_with_its_disk() {
+    assert_eq!(lose_disk_at_reply(true, false).1, 2.5, "the confirmed report is lost");
+}
+
+/// The valves stop after the first cycle, so no later copy releases theirs.
+#[test]
+fn a_standby_copy_of_a_replicated_report_never_reaches_the_ledger() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_fleet_scenario(7), 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(58.0);
+    let total = deliver_fleet_water(&mut simulation);
+    record_interval(&mut simulation, &file, 70.0, 400.0);
+    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
+    let query = "SELECT count(*) FROM delivery_signatures WHERE substr(content, 1, 1) = x'01'";
+    assert_eq!(rusqlite::Connection::open(&file.path).unwrap().query_row(query, [], |row| row.get(0)), Ok(0));
 }
 
 #[test]
@@ -612,13 +742,26 @@ fn record_isolated_valve() -> (Simulation, TemporaryLedger, Recorder) {
 /// No replica lists its reports, as if a cut-off minority held both copies.
 #[test]
 fn an_export_is_incomplete_while_a_present_valves_reports_are_overdue_and_they_are_fetched_from_it() {
+    assert_overdue_reports_are_fetched(|key, bytes| {
+        if key.region == Some(PartKey::REPORT_INDEX_REGION) {
+            bytes.clear()
+        }
+    });
+}
+
+#[test]
+fn reports_that_every_replica_lists_and_garbles_are_fetched_from_their_device() {
+    assert_overdue_reports_are_fetched(|key, bytes| {
+        if matches!(key.region, Some(PartKey::REPORT_REGION | PartKey::BUNDLE_REGION)) {
+            bytes.clear()
+        }
+    });
+}
+
+/// Every holder's parts pass through `alter_part`.
+fn assert_overdue_reports_are_fetched(alter_part: fn(PartKey, &mut Vec<u8>)) {
     let (mut simulation, file, mut recorder) = record_isolated_valve();
     let mut record_without_replicas = |end_s| {
-        let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
-            if key.region == Some(PartKey::REPORT_INDEX_REGION) {
-                bytes.clear()
-            }
-        };
         let corrupt_holders = (0..9).map(NodeId).collect();
         SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
             .record_until(&mut recorder, end_s);
@@ -635,6 +778,39 @@ fn a_valve_that_has_lost_its_disk_and_claims_no_more_does_not_keep_exports_incom
     simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], 399.5, 420.2)).unwrap();
     let states = list_export_states(&mut simulation, (&file, &mut recorder), 1.0, 900.0);
     assert_eq!(states, [[false, false], [false, true], [false, false]]);
+}
+
+/// It still gets the round of that cycle, so its first report on the empty disk precedes any round that lists it as present.
+#[test]
+fn a_valve_that_returns_within_a_cycle_on_an_empty_disk_does_not_keep_exports_incomplete() {
+    let (mut simulation, file, mut recorder) = record_isolated_valve();
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], 399.5, 401.0)).unwrap();
+    let states = list_export_states(&mut simulation, (&file, &mut recorder), 1.0, 900.0);
+    let verify_report =
+        |signed: SignedReport| signed.verify_reports(simulation.get_mesh(), &SoftwareVerifier).unwrap();
+    let (node, last) = list_signed_reports(&file)
+        .into_iter()
+        .flat_map(verify_report)
+        .max_by_key(|(_, report)| report.sequences.last)
+        .unwrap();
+    let (cycle, event) = (last.entries[0].cycle - simulation.get_first_cycle(), last.entries[0].event);
+    assert_eq!((node, last.sequences.previous, cycle, event), (VALVE, 0, 6, Event::Offered));
+    assert_eq!(states, [[false, false]]);
+}
+
+/// The ledger ends with the first round after the valve's return, before its reports. The valve then fails for good.
+#[test]
+fn a_ledger_that_ends_before_overdue_reports_is_completed_by_a_later_recorder() {
+    let (mut simulation, file, mut recorder) = record_isolated_valve();
+    simulation.inject_fault(&Fault::new(FaultKind::Pause, [VALVE.0], 399.5, 420.2)).unwrap();
+    while find_missing_reports(&file).is_empty() {
+        let end_s = simulation.get_time_s() + 0.2;
+        assert!(end_s < 500.0, "no report is overdue");
+        record_until(&mut simulation, &mut recorder, end_s);
+    }
+    simulation.inject_fault(&Fault::new(FaultKind::Crash, [VALVE.0], 560.0, Fault::NEVER_S)).unwrap();
+    record_interval(&mut simulation, &file, 800.0, 850.0);
+    assert!(find_missing_reports(&file).is_empty() && sum_volumes(&file).delivered == 3.0);
 }
 
 /// All devices fail at each time from before the decision of cycle 2 until its offers, and return in the next cycle.

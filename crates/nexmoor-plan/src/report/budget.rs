@@ -20,8 +20,9 @@ const MEMORY_PER_RECORD_BYTES: f64 = 3000.0;
 const CPU_MS: [f64; 3] = [16.0, 150.0, 0.07];
 /// The pages that an ordinary device writes in a cycle, and those that a member adds apart from tables.
 const PAGE_COUNTS: [f64; 2] = [13.5, 15.5];
-/// The pages that a claim and its report add at their device, and that the reports add at a replica.
-const VALVE_PAGE_COUNTS: [f64; 2] = [12.5, 17.0];
+/// The pages that a claim and its report add at their device, with one for a neighbor's standby copy, and that the reports
+/// add at a replica.
+const VALVE_PAGE_COUNTS: [f64; 2] = [13.5, 17.0];
 /// A table's bytes for each device, and for each of its input fields.
 const RECORD_BYTES: [f64; 2] = [8.0, 2.0];
 /// A member writes a table twice to each slot, and once to its archive.

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::delivery::{
-    ClaimError, Delivery, DeliveryTime, Grant, ReportError, ReportFetch, SignedReport,
+    ClaimError, Delivery, DeliveryTime, Grant, MAX_COPY_WAIT, ReportError, ReportFetch, SignedReport,
 };
 use nexmoor_core::{Agent, Instant, NodeId};
 
@@ -48,6 +48,18 @@ impl Simulation {
         self.wait_for_reply(device, |agent, now| agent.report_delivery(now, claim_id, volume, time))
     }
 
+    /// Waits as the HTTP API does between the write of the report of `claim_id` and its reply. Returns whether another device
+    /// has stored the report then.
+    pub fn wait_for_delivery_copy(&mut self, device: NodeId, claim_id: &str) -> bool {
+        let deadline_s = self.get_time_s() + MAX_COPY_WAIT.as_secs_f64();
+        while self.get_time_s() < deadline_s
+            && self.update_agent(device, |agent, now| agent.poll_delivery_copy(now, claim_id)) == Some(true)
+        {
+            self.run_for(POLL_INTERVAL_S);
+        }
+        self.get_agent(device).is_some_and(|agent| agent.is_delivery_replicated(claim_id))
+    }
+
     /// Reads every holder once through the agent of `device`, and returns the reports that are new to `fetch`.
     pub fn fetch_reports(
         &mut self,
@@ -73,6 +85,7 @@ impl Simulation {
                         Ok::<_, Infallible>(status.unwrap_or(PartStatus::Unavailable))
                     },
                 );
+                fetch.finish_verification(&[]);
                 reports
             });
             reports.extend(polled.into_iter().flatten());

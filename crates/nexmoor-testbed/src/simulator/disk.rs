@@ -9,6 +9,9 @@ use crate::fault::{FaultKind, damage_state};
 use crate::random::Generator;
 use crate::time::Microseconds;
 
+/// By their cycles.
+type OldRoundFiles = BTreeMap<u64, Vec<u8>>;
+
 /// The time to write and sync the state.
 const WRITE_LATENCY_US: std::ops::Range<Microseconds> = 2_000..6_000;
 
@@ -17,8 +20,9 @@ pub(super) struct Disk {
     pub stored_state: Option<Vec<u8>>,
     unsynced_state: Option<Vec<u8>>,
     /// The copies for stale disk faults, by fault index.
-    snapshots: BTreeMap<usize, (Option<Vec<u8>>, StoredArchive)>,
+    snapshots: BTreeMap<usize, (Option<Vec<u8>>, StoredArchive, OldRoundFiles)>,
     pub archive: StoredArchive,
+    old_round_files: OldRoundFiles,
     /// Whether the archive's files cannot be written, although the state can.
     pub has_unwritable_archive: bool,
     pub write_count: u64,
@@ -36,6 +40,7 @@ impl Disk {
             unsynced_state: None,
             snapshots: BTreeMap::new(),
             archive: StoredArchive::default(),
+            old_round_files: BTreeMap::new(),
             has_unwritable_archive: false,
             write_count: 0,
             write_time: 0,
@@ -58,9 +63,9 @@ impl Disk {
         }
     }
 
-    /// Makes `write` durable at once. Each log keeps the bytes that are needed at least.
-    pub fn write_archive(&mut self, write: ArchiveWrite) {
-        let StoredArchive { logs, manifests } = &mut self.archive;
+    /// Makes `write` durable at once. Each log keeps the bytes that are needed at least. A read returns its cycle and content.
+    pub fn write_archive(&mut self, write: ArchiveWrite) -> Option<(u64, Vec<u8>)> {
+        let StoredArchive { logs, manifests, old_rounds } = &mut self.archive;
         match write {
             ArchiveWrite::Log(kind, bytes) => {
                 let (log, needed_bytes) = (&mut logs[kind as usize], kind.get_needed_bytes());
@@ -73,7 +78,17 @@ impl Disk {
                 manifests.retain(|stored| stored.get_header().version != manifest.get_header().version);
                 manifests.push(manifest);
             }
+            ArchiveWrite::OldRound { cycle, bytes, removed_cycles } => {
+                removed_cycles.iter().for_each(|removed| _ = self.old_round_files.remove(removed));
+                self.old_round_files.insert(cycle, bytes);
+                *old_rounds =
+                    self.old_round_files.iter().map(|(cycle, bytes)| (*cycle, bytes.len())).collect();
+            }
+            ArchiveWrite::ReadOldRound(cycle) => {
+                return Some((cycle, self.old_round_files.get(&cycle).cloned().unwrap_or_default()));
+            }
         }
+        None
     }
 
     /// A write in progress is lost or, half of the time, kept without anyone knowing.
@@ -83,19 +98,22 @@ impl Disk {
     }
 
     pub fn take_snapshot(&mut self, fault_index: usize) {
-        self.snapshots.insert(fault_index, (self.stored_state.clone(), self.archive.clone()));
+        self.snapshots.insert(
+            fault_index,
+            (self.stored_state.clone(), self.archive.clone(), self.old_round_files.clone()),
+        );
     }
 
     /// Applies what the fault with `fault_index` did to the disk while the device was off.
     pub fn apply_fault(&mut self, fault_index: usize, kind: &FaultKind) {
         if matches!(kind, FaultKind::WipeDisk | FaultKind::DamagedDisk) {
-            self.archive = StoredArchive::default();
+            (self.archive, self.old_round_files) = Default::default();
         }
         match (kind, &mut self.stored_state) {
             (FaultKind::WipeDisk, state) => *state = None,
             (FaultKind::StaleDisk { .. }, state) => {
                 if let Some(snapshot) = self.snapshots.remove(&fault_index) {
-                    (*state, self.archive) = snapshot;
+                    (*state, self.archive, self.old_round_files) = snapshot;
                 }
             }
             (FaultKind::DamagedDisk, Some(state)) => damage_state(state, &mut self.generator),

@@ -86,6 +86,7 @@ async fn wait_for_reports(client: &Client, mesh: &Mesh) -> Vec<DeliveryReport> {
                 Ok::<_, Infallible>(index.map_or(PartStatus::Pending, |index| statuses.remove(index).1))
             },
         );
+        fetch.finish_verification(&[]);
         let verified =
             fetched.iter().flat_map(|signed| signed.verify_reports(mesh, &SoftwareVerifier).unwrap());
         reports.extend(verified.map(|(_, report)| report));
@@ -137,6 +138,14 @@ async fn concurrent_clients_get_one_grant_and_its_report_outlasts_its_device() {
         get_refusal_code(&mesh.start_agent(3).client, "on an empty disk").await,
         "claim_history_unknown"
     );
+}
+
+#[tokio::test]
+async fn a_report_without_a_timeout_gets_its_200_once_a_neighbor_has_it() {
+    let (_mesh, agents) = start_mesh(4).await;
+    let grant = agents[3].client.claim_cycle(&create_request("first"), TIMEOUT).await.unwrap();
+    let receipt = agents[3].client.report_delivery(&DeliveryRequest::from_grant(&grant, 0.25)).await.unwrap();
+    assert!(receipt.is_replicated);
 }
 
 #[tokio::test]

@@ -181,3 +181,22 @@ fn a_switch_of_the_manifest_neither_repeats_nor_loses_a_grant() {
     assert_eq!(simulation.claim_cycle(DEVICE, "again"), Some(Err(ClaimError::AlreadyClaimed(cycle))));
     assert_eq!(deliver_water(&mut simulation, NodeId(4), 4.0).cycle, cycle);
 }
+
+#[test]
+#[should_panic(expected = "the claim is refused")]
+fn known_issue_an_agent_that_starts_after_the_binding_round_gets_no_water_in_that_cycle() {
+    let mut simulation =
+        start_settled_mesh(&create_scenario(7).add_fault(FaultKind::Crash, [DEVICE.0], 50.0, 83.0));
+    simulation.run_until(100.0);
+    let result = simulation.claim_cycle(DEVICE, "id").unwrap();
+    assert!(!matches!(result, Err(ClaimError::HistoryUnknown(_))), "the claim is refused");
+}
+
+#[test]
+#[should_panic(expected = "the claim is refused")]
+fn known_issue_a_claim_fails_after_a_new_reading_if_its_limit_needs_a_round() {
+    let fit_stage = "[[stage]]\nname = 'fit'\nprocessor = 'least_squares'\nfeatures = [1]\ntarget = 'level'";
+    let mut simulation = start_mesh_with_newer_input(fit_stage, "upstream = ['fit']\nmaximum = 'fit'");
+    let result = simulation.claim_cycle(DEVICE, "id").unwrap();
+    assert!(!matches!(result, Err(ClaimError::InputOutdated(_))), "the claim is refused");
+}
