@@ -72,6 +72,9 @@ The first run matched the central solver in all five scripted cases. A plan that
 
 The replay omits the stages that a provisional state omits. Its members therefore compute one allocation and no aquifer. With curtailment, the first binding round afterwards allocates no water.
 
+A throwaway test then cut the mesh 0 to 3 s after a decision, started an epoch, and often did both again in the next binding round, with blackouts and new regions. All 24 seeds on 18 to 60 devices matched the solver.
+Reading found two faults that it did not: a state whose reset a later plan had withdrawn was not replayed, and a cycle number that the new schedule lacks would have made an honest report invalid.
+
 **How far back.** Only the state that the last known round has read may stand in. "Any whole earlier state" would let a site member that was off for a month refill the allotments by a month, behind a confirmation that shows no date. The ledger's values are better then, so that state stays lost.
 
 **A wrong guess.** I took a backup to be at most one decision behind. In fact each decision deleted it before its successor was fetched, so it was often absent altogether. It now stays until that arrives.

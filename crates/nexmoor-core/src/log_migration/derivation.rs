@@ -155,10 +155,10 @@ pub(super) fn derive_first_state(
         let next = replay_next_state(environment, &replay.binding, &inputs, derive_region, plan.region)?;
         // A state that has begun since that round does not include it.
         let workflow = &environment.mesh.get_manifest().workflow;
-        for ((series, next), (_, history)) in
+        for ((series, next), (index, _)) in
             state.series.iter_mut().zip(next.series).zip(workflow.list_state_histories())
         {
-            if history.first_manifest <= sources.log_version {
+            if workflow.stages[index].find_oldest_continued_manifest() <= Some(sources.log_version) {
                 *series = next;
             }
         }

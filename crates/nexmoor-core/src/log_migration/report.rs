@@ -205,7 +205,8 @@ pub(super) fn build_report(
         rounds.map(move |(binding, tables)| (translation.convert_binding_round(binding), tables.clone()))
     });
     let report = Report {
-        binding_rounds: binding_rounds.collect(),
+        // A stolen key may have chosen cycle numbers that the running schedule lacks.
+        binding_rounds: binding_rounds.filter(|(binding, _)| binding.is_well_formed(mesh)).collect(),
         node,
         // A start of the running manifest says nothing about the votes in the earlier logs.
         complete_from: member

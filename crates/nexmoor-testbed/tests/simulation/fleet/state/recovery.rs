@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use nexmoor_core::delivery::{DeliveryTime, ReportError};
 use nexmoor_core::distribution::TransferMessage;
-use nexmoor_core::manifest::{Committee, Link};
+use nexmoor_core::manifest::{Committee, Link, Setting, StageSpec};
 use nexmoor_core::wire::Item;
 use nexmoor_core::{Agent, NodeId, Reason};
 use nexmoor_plan::{Deployment, NewEpoch};
@@ -372,6 +372,24 @@ fn an_epoch_replays_the_last_binding_round_if_no_site_knows_its_allocation() {
     let entry = submit_epoch(&mut run, &deployment, &lost);
     run.simulation.keep_values(entry, 2);
     assert_round_is_replayed(&mut run, DEVICE_COUNT);
+}
+
+/// The epoch also has other regions, and continues the state after a plan that would have reset it.
+#[test]
+fn an_epoch_replays_a_binding_round_into_a_state_whose_reset_is_withdrawn() {
+    let mut deployment = build_dense_district(24, "direct");
+    let mut run = start_district(&deployment);
+    let mut reset = deployment.clone();
+    for stage in &mut reset.workflow.stages[GROUNDWATER..] {
+        stage.settings.insert(StageSpec::STATE_VERSION_KEY.into(), Setting::Number(1.0));
+    }
+    run.simulation.plan_update(&reset, &[]).unwrap();
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 15.0);
+    deployment.workflow.policy.region_size = 10;
+    let entry = submit_epoch(&mut run, &deployment, &[]);
+    run.simulation.keep_values(entry, 3);
+    assert_round_is_replayed(&mut run, 24);
 }
 
 #[test]
