@@ -7,6 +7,8 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use serde::{Deserialize, Serialize};
+
 use super::Agent;
 use crate::command::format_ignored_input;
 use crate::input::validate_input;
@@ -21,11 +23,11 @@ const STUCK_PERIOD_COUNT: u32 = 144;
 const MIN_STUCK_READING_COUNT: u32 = 3;
 
 /// The latest readings of one sensor that have the same value.
-#[derive(Clone)]
-pub(super) struct EqualReadings {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EqualReadings {
     value: f64,
-    first_time: Instant,
-    last_time: Instant,
+    /// From the first to the last. An interval with a restart counts as one period.
+    duration: Duration,
     count: u32,
 }
 
@@ -39,8 +41,8 @@ struct UncheckedInput {
 
 #[derive(Clone, Default)]
 pub(super) struct SensorHistory {
-    /// By the name of the field.
-    readings: BTreeMap<String, EqualReadings>,
+    /// The time of this boot's latest reading.
+    reading_time: Option<Instant>,
     unchecked_input: Option<UncheckedInput>,
 }
 
@@ -94,13 +96,18 @@ impl Agent {
     pub(super) fn substitute_means(&mut self, now: Instant, readings: &[f64]) -> Vec<f64> {
         let mesh = self.get_mesh().clone();
         let workflow = &mesh.get_manifest().workflow;
+        let interval =
+            self.sensors.reading_time.replace(now).map_or(workflow.policy.period, |time| now - time);
+        // The write of the input includes this change.
+        let equal_readings = &mut self.protocol.runtime.store.modify_state_lazily().device.equal_readings;
+        let mut previous = core::mem::take(equal_readings);
         for (field, &value) in workflow.inputs.iter().zip(readings) {
             if workflow.find_mean_stage(&field.name).is_some() {
-                let held = self.sensors.readings.get(&field.name).filter(|held| held.value == value);
-                let (first_time, count) =
-                    held.map_or((now, 1), |held| (held.first_time, held.count.saturating_add(1)));
-                let equal_readings = EqualReadings { value, first_time, last_time: now, count };
-                self.sensors.readings.insert(field.name.clone(), equal_readings);
+                let held = previous.remove(&field.name).filter(|held| held.value == value);
+                let (duration, count) = held.map_or((Duration::ZERO, 1), |held| {
+                    (held.duration.saturating_add(interval), held.count.saturating_add(1))
+                });
+                equal_readings.insert(field.name.clone(), EqualReadings { value, duration, count });
             }
         }
         let values = self
@@ -160,16 +167,16 @@ impl Agent {
     }
 
     /// Returns each stuck sensor that the operator does not ignore: its field, its value, and how long it has had that
-    /// value in this boot.
+    /// value.
     pub fn list_stuck_sensors(&self) -> Vec<(String, f64, Duration)> {
         let workflow = &self.get_mesh().get_manifest().workflow;
         let find_stuck = |(field, held): (&String, &EqualReadings)| {
-            let duration = held.last_time - held.first_time;
+            let duration = held.duration;
             let is_stuck = duration >= workflow.policy.period * STUCK_PERIOD_COUNT
                 && held.count >= MIN_STUCK_READING_COUNT
                 && workflow.find_mean_stage(field).is_some();
             (is_stuck && !self.is_input_ignored(field)).then(|| (field.clone(), held.value, duration))
         };
-        self.sensors.readings.iter().filter_map(find_stuck).collect()
+        self.protocol.runtime.get_device_state().equal_readings.iter().filter_map(find_stuck).collect()
     }
 }

@@ -71,6 +71,7 @@ fn convert_device(device: Device) -> DeviceState {
         original_input: device.original_input,
         dates: StoredDates { log_time: device.dates.log_time, input: device.dates.input, input_uptime: None },
         sensor_means: Default::default(),
+        equal_readings: Default::default(),
         ancestry: device.ancestry,
         accounts: device.accounts.into(),
         commands: device.commands,

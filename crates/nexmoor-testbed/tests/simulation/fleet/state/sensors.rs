@@ -42,6 +42,16 @@ fn create_deployment() -> Deployment {
 }
 
 #[test]
+fn a_stuck_sensor_is_reported_by_a_device_that_restarts_often() {
+    let mut simulation = Simulation::new(&Scenario::new(create_deployment()), 1).unwrap();
+    for _ in 0..2 {
+        assert_eq!(run_cycles(&mut simulation, 65), (0.0, vec![]));
+        add_fault(&mut simulation, FaultKind::Crash, 5, 9.9);
+    }
+    assert_eq!(run_cycles(&mut simulation, 20), (0.0, vec!["level".into()]));
+}
+
+#[test]
 fn a_stuck_sensor_is_reported_and_stays_ignored_after_a_restart_and_a_new_manifest() {
     let mut deployment = create_deployment();
     let mut simulation = Simulation::new(&Scenario::new(deployment.clone()), 1).unwrap();
