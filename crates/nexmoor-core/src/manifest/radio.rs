@@ -9,6 +9,8 @@ use crate::time::Duration;
 const TYPICAL_MESSAGE_BYTES: u32 = 320;
 /// What the link layer adds to each fragment.
 const LINK_OVERHEAD_BYTES: u32 = 24;
+/// The bytes of an iterate's header, and of the link layer's part of its frame and of that frame's acknowledgment.
+const ITERATE_OVERHEAD_BYTES: u32 = 64;
 /// The share of a busy device's throughput that remains with MAC acknowledgments and retries.
 const MAC_RETRY_EFFICIENCY: f64 = 0.65;
 
@@ -71,6 +73,11 @@ impl Radio {
         Duration::from_micros(
             self.bits_per_second.map_or(0, |rate| bit_count * 1_000_000 / u64::from(rate.max(1))),
         )
+    }
+
+    /// Returns the bytes that one iterate for a neighbor takes on the air besides its payload, with its acknowledgment.
+    pub fn get_iterate_overhead_bytes(&self) -> u32 {
+        ITERATE_OVERHEAD_BYTES + 2 * u32::from(self.frame_overhead_bytes)
     }
 
     /// Returns the time in which a device with a backlog receives and sends `byte_count` bytes of messages in all. The

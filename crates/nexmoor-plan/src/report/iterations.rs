@@ -9,6 +9,8 @@ const MESSAGE_OVERHEAD_BYTES: u32 = 40;
 /// An iteration takes this many times the mean link delay plus a device's airtime. It is fitted to simulations; see
 /// `journal/decisions/iteration-forecast.md`.
 const ITERATION_TIME_FACTOR: f64 = 2.2;
+/// A device paces its updates to what the medium carries, and an iteration takes at least this many of them. Also fitted.
+const PACED_UPDATES_PER_ITERATION: f64 = 3.0;
 /// A device sends to each neighbor this many times in one iteration, since it does not wait for replies. Also fitted.
 const SENDS_PER_ITERATION: f64 = 2.2;
 /// A stage gets a warning unless it would still settle if it took this many times the predicted time.
@@ -38,8 +40,11 @@ impl IterationPrediction {
         let total_delay_s = links.iter().map(|link| f64::from(link.delay_ms) / 1e3).sum::<f64>();
         let message_bytes = forecast.message_bytes + MESSAGE_OVERHEAD_BYTES;
         let airtime_s = mean_degree * radio.get_airtime(message_bytes).as_secs_f64();
-        let iteration_s =
+        let unpaced_s =
             ITERATION_TIME_FACTOR * (total_delay_s / links.len().max(1) as f64 + airtime_s).max(1e-3);
+        let send_time =
+            radio.estimate_relay_time(forecast.message_bytes + radio.get_iterate_overhead_bytes());
+        let iteration_s = unpaced_s.max(PACED_UPDATES_PER_ITERATION * mean_degree * send_time.as_secs_f64());
         let time_limit_s = forecast.time_limit.as_secs_f64();
         let time_s = (forecast.iteration_count * iteration_s).min(time_limit_s);
         let frame_bytes = f64::from(message_bytes + u32::from(radio.frame_overhead_bytes));

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use nexmoor::plan::{KeySource, Report, build_plan};
+use nexmoor::plan::{KeySource, Report, build_plan, get_radio_profile};
+use nexmoor_core::manifest::{Medium, Radio};
 
 use crate::optimization::REGRESSION;
 use crate::*;
@@ -34,6 +35,16 @@ fn the_predicted_time_is_within_a_factor_of_three() {
             "{report}"
         );
     }
+}
+
+#[test]
+fn the_prediction_allows_for_collisions() {
+    let mut scenario = build_scenario("processor = 'mean'\nfield = 'y'\nmethod = 'push_sum'", 1);
+    scenario.deployment.radio = Radio { medium: Medium::Hopping, ..get_radio_profile("wisun").unwrap() };
+    let (report, mut simulation) =
+        (build_report(&scenario.deployment), Simulation::new(&scenario, 1).unwrap());
+    assert!(!simulation.wait_until(report.prediction.round_s / 3.0, Simulation::is_mesh_settled), "{report}");
+    assert!(simulation.wait_until(report.prediction.round_s * 3.0, Simulation::is_mesh_settled), "{report}");
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use nexmoor::testbed::fault::FirmwareMode;
+
 use crate::*;
 
 pub const REGRESSION: &str = "features = ['a', 'b', 1]\ntarget = 'y'\nridge = 0.05";
@@ -180,4 +182,26 @@ fn a_gossip_mean_with_a_downstream_stage_settles_if_its_inputs_nearly_cancel() {
 #[test]
 fn cola_settles_at_the_smallest_lasso_that_makes_every_element_zero() {
     assert_settles_on_zero("processor = 'cola'\ncolumn = ['a']\ntarget = [1]\nridge = 2\nlasso = 1");
+}
+
+#[test]
+fn garbage_in_one_cycle_does_not_disturb_the_iteration_of_the_next() {
+    for (processor, period_s) in [("admm", 150.0), ("gradient_tracking", 400.0)] {
+        let firmware = FaultKind::CorruptFirmware(FirmwareMode::Huge { magnitude: 1e300 });
+        let mut scenario = build_scenario(&format!("processor = '{processor}'\n{REGRESSION}"), 1).add_fault(
+            firmware,
+            [8],
+            6.0,
+            9.0,
+        );
+        scenario.deployment.workflow.policy.period = Duration::from_secs_f64(period_s);
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        simulation.run_until(period_s - 1.0);
+        assert!(
+            get_answer(&simulation, 1, 0).reason.is_some(),
+            "{processor} has settled despite the garbage"
+        );
+        simulation.run_until(2.0 * period_s - 1.0);
+        assert_accurate(|index| get_answer(&simulation, index, 0), &compute_optimum("squared"));
+    }
 }

@@ -30,7 +30,7 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::pubsub::TagValue;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::stage::{Context, IterationStart, Member, Placement, StageError};
+use crate::stage::{Context, Estimate, IterationStart, Member, Payload, Placement, StageError};
 use crate::wire::{Iterate, UnitTask};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -53,7 +53,28 @@ pub(crate) struct Hosting {
     estimate_rounds: BTreeMap<usize, Round>,
 }
 
+/// Returns whether a stage's `result` shows that its iteration has ended nearer to the solution than a cold start.
+fn has_progress(result: &Result<Estimate, StageError>, tolerance: f64) -> bool {
+    result.as_ref().is_ok_and(|Estimate { values, absolute_error, relative_error, .. }| {
+        *relative_error <= tolerance || values.iter().any(|value| value.abs() > 2.0 * absolute_error)
+    })
+}
+
 impl HostState {
+    fn get_saved_state(&self, stage_index: usize, number: u32) -> Option<&Payload> {
+        self.saved_states.get(&(stage_index, number)).map(|(_, state)| state)
+    }
+
+    /// Drops the saved states of each stage that has ended without progress. A corrupt peer's values may have entered those,
+    /// and an iteration that converges linearly would need many rounds to remove them.
+    fn drop_unverified_states(&mut self, outcomes: &Outcomes, tolerance: f64) {
+        self.saved_states.retain(|(stage_index, _), (round, _)| {
+            let views = outcomes.list_views().filter(|view| view.evaluator.header.round >= *round);
+            let mut results = views.filter_map(|view| view.estimates.get(*stage_index)?.as_ref());
+            results.all(|result| has_progress(result, tolerance))
+        });
+    }
+
     /// Returns whether this device may run the units of `round`, and from now on refuses those of the rounds that it ends.
     ///
     /// A unit of an earlier round would receive nothing, and would publish higher versions than the later round's.
@@ -222,7 +243,7 @@ impl Hosting {
                 };
                 let start_unit = || {
                     let (environment, saved_state) =
-                        (&runtime.environment, self.state.saved_states.get(&(stage_index, number)));
+                        (&runtime.environment, self.state.get_saved_state(stage_index, number));
                     let iteration = build(environment).and_then(|members| {
                         let (query, members, unit) = (&phase.query, &members, number);
                         let start =
@@ -273,7 +294,7 @@ impl Hosting {
                     is_binding: key.is_binding,
                     members: &[],
                     operand: Some(operand),
-                    saved_state: self.state.saved_states.get(&(key.stage_index, key.number)),
+                    saved_state: self.state.get_saved_state(key.stage_index, key.number),
                 };
                 let algorithm = &runtime.environment.stages[key.stage_index];
                 Unit::new(
@@ -307,6 +328,7 @@ impl Hosting {
         confirmed_round: Round,
     ) {
         let mut previous = core::mem::take(&mut self.hosted);
+        self.state.drop_unverified_states(outcomes, runtime.environment.mesh.get_policy().tolerance);
         (self.state.version.incarnation, self.state.first_own_round) =
             (crate::Version::compute_incarnation(confirmed_round), confirmed_round);
         let is_occupied =

@@ -27,8 +27,6 @@ use crate::{Instant, NodeId, Round, Version, ZoneId};
 
 /// The answer shows a new iterate after this many hop times, or after an eighth of the iteration's age if that is longer.
 const ESTIMATE_INTERVAL_HOPS: u32 = 32;
-/// The bytes of an iterate's header, and of the link layer's part of its frame and of that frame's acknowledgment.
-const ITERATE_OVERHEAD_BYTES: usize = 64;
 
 /// Returns the time in which `radio` carries one update of a single device's unit. Every device sends to every neighbor, so
 /// a faster pace only makes frames collide, those of the phases too.
@@ -43,7 +41,7 @@ fn estimate_send_time(
     }
     let count_bytes = |publication: &Publication| {
         let Payload { reals, bytes } = &publication.value;
-        let overhead_bytes = ITERATE_OVERHEAD_BYTES + 2 * usize::from(radio.frame_overhead_bytes);
+        let overhead_bytes = radio.get_iterate_overhead_bytes() as usize;
         (size_of_val(&reals[..]) + bytes.len() + overhead_bytes) * publication.peer.map_or(peer_count, |_| 1)
     };
     radio.estimate_relay_time(publications.iter().map(count_bytes).sum::<usize>() as u32)
@@ -58,8 +56,8 @@ pub(super) struct HostState {
     pub version: Version,
     /// The first round that was decided after this boot began.
     pub first_own_round: Round,
-    /// The state of each stage and unit at its latest commit, for warm starts in later rounds.
-    pub saved_states: BTreeMap<(usize, u32), Payload>,
+    /// The round and the state of each stage and unit at its latest commit, for warm starts in later rounds.
+    pub saved_states: BTreeMap<(usize, u32), (Round, Payload)>,
     /// By stage index, region and member: the latest two phases whose commits it has asked for, each with the request's serial.
     commit_requests: BTreeMap<(usize, ZoneId, NodeId), [(Digest, u64); 2]>,
     request_serial: u64,
@@ -392,7 +390,7 @@ impl Unit {
     fn sign_commit(&self, environment: &Environment, host: &mut HostState) -> Option<SentCommit> {
         let (iteration, UnitKey { stage_index, number, .. }) = (self.iteration.as_ref().ok()?, self.key);
         let payload = Some(iteration.get_commit()).filter(Payload::is_valid)?;
-        host.saved_states.insert((stage_index, number), iteration.save_state());
+        host.saved_states.insert((stage_index, number), (self.round, iteration.save_state()));
         let commit = Commit { phase: self.phase, unit: number, host: environment.node, payload };
         Some(SentCommit {
             item: Item::Commit(Arc::new(environment.sign_value(commit))),
