@@ -18,6 +18,8 @@ pub struct HeldInput<'a> {
     pub round: Option<Round>,
     /// [`Entry::is_disputed`].
     pub is_disputed: bool,
+    /// Whether it replaces a stored input that cannot be ordered against it, since no client was told that that one is stored.
+    pub is_preferred: bool,
 }
 
 /// What one start of an agent holds in memory. The input and the [`Ancestry`] are on the disk.
@@ -134,7 +136,8 @@ impl BootState {
             held.round.is_some_and(|round| input.is_none() || !ancestry.covers_input(held.input.id, round))
         });
         let is_unordered = |held: HeldInput<'_>| {
-            held.is_disputed || input.as_ref().is_some_and(|own| ancestry.may_follow_input(own, held.input))
+            let may_follow = input.as_ref().is_some_and(|own| ancestry.may_follow_input(own, held.input));
+            held.is_disputed || (may_follow && !held.is_preferred)
         };
         let has_conflict =
             if self.has_conflict() { other.is_some() } else { unseen.is_some_and(is_unordered) };
@@ -184,7 +187,12 @@ mod tests {
         let held = create_input(RecordVersion { boot: Boot([2; 6]), sequence: 1 }, 2.0);
         // A later outcome may not state the entry.
         for round in [Some(Round(5)), None] {
-            let held = HeldInput { input: &held, round, is_disputed: is_disputed && round.is_some() };
+            let held = HeldInput {
+                input: &held,
+                round,
+                is_disputed: is_disputed && round.is_some(),
+                is_preferred: false,
+            };
             boot.confirm_boot(Round(number.into()), Some(held), (input, ancestry));
         }
         (input.as_ref().map(|input| input.reading.values.as_ref().unwrap()[0]), boot.has_conflict())

@@ -178,6 +178,7 @@ impl Device {
             input,
             round: held_round,
             is_disputed: entry.0.is_disputed(),
+            is_preferred: false,
         });
         let stored_serial = input.as_ref().and_then(|input| Some(input.reading.values.as_ref()?[0] as u64));
         let is_discarded = state.boot.confirm_boot(round, held, (&mut input, &mut ancestry));

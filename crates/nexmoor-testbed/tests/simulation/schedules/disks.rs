@@ -175,6 +175,21 @@ fn an_old_disk_has_no_conflict_if_its_input_is_provably_older_or_has_the_same_va
     }
 }
 
+/// An empty disk gives no 202, so its input yields to the acknowledged one if the two cannot be ordered.
+#[test]
+fn an_empty_disk_that_stores_an_input_and_restarts_in_isolation_settles_without_a_submission() {
+    for disk in [FaultKind::WipeDisk, FaultKind::DamagedDisk] {
+        let (mut simulation, members) = start_settled_mesh(&create_scenario());
+        acknowledge_input(&mut simulation, members[6], 3.0);
+        isolate_nodes(&mut simulation, &members[6..], 6.0);
+        inject_fault(&mut simulation, disk, &members[6..], 1.0);
+        simulation.run_for(2.0);
+        assert!(simulation.get_agent(members[6]).unwrap().is_history_lost());
+        store_and_restart(&mut simulation, members[6], 5.0);
+        assert_final_total(&mut simulation, members[6], 9.0);
+    }
+}
+
 /// The copy has the input 3, which no round had counted, and whose clock was ahead of that of the acknowledged 5.
 #[test]
 fn an_input_on_a_copy_of_an_empty_disk_does_not_replace_a_later_one() {
