@@ -90,6 +90,8 @@ pub(crate) struct Neighbor {
     has_earlier_items: bool,
     /// When the latest message that no honest device sends stops counting.
     violation_end: Option<Instant>,
+    /// Whether its link is used again although that message still counts.
+    is_readmitted: bool,
     /// The challenge, and when it was sent, until both its echo and its relay test have returned.
     challenge: Option<([u8; 2], Instant)>,
     has_returned: [bool; 2],
@@ -123,6 +125,11 @@ impl Neighbor {
         self.wrong_answer_time.is_some() || self.violation_end.is_some()
     }
 
+    /// Returns whether its link is unused for the corrupt data that it has sent.
+    pub fn is_quarantined(&self) -> bool {
+        self.wrong_answer_time.is_some() || (self.violation_end.is_some() && !self.is_readmitted)
+    }
+
     /// Notes one of the two replies to the challenge. Once both have passed, the next challenge is in the next cycle.
     fn record_reply(&mut self, environment: &mut Environment, reply_index: usize) {
         self.has_returned[reply_index] = true;
@@ -150,7 +157,7 @@ impl Neighbor {
     }
 
     pub fn is_failed(&self) -> bool {
-        self.is_unresponsive || self.is_silent || self.flood_end.is_some() || self.has_sent_corrupt_data()
+        self.is_unresponsive || self.is_silent || self.flood_end.is_some() || self.is_quarantined()
     }
 }
 
@@ -315,6 +322,7 @@ impl Neighbors {
 
     /// Records that the neighbor at `index` sent a message that no honest device sends.
     pub fn record_violation(&mut self, environment: &Environment, index: usize) {
+        self.0[index].is_readmitted = false;
         // Firmware that also fails its test is tested again and again, which reveals its repair.
         if self.0[index]
             .violation_end
@@ -348,6 +356,21 @@ impl Neighbors {
             let position = environment.get_cycle_position();
             neighbor.flood_end = Some(now + position.period.saturating_sub(position.elapsed));
             environment.request_pass();
+        }
+    }
+
+    /// Uses the link to each neighbor again that has sent no invalid message for a round timeout, since a round that cannot be
+    /// decided may need it. The accusation and the label `corrupt_neighbor` stay until `violation_end`.
+    pub fn readmit_violators(&mut self, environment: &mut Environment) {
+        let (period, timeout) =
+            (environment.mesh.get_policy().period, environment.timing.get_round_timeout());
+        for neighbor in self.0.iter_mut().filter(|neighbor| !neighbor.is_readmitted) {
+            let Some(end) = neighbor.violation_end else { continue };
+            let delay = (end - environment.now).saturating_add(timeout).saturating_sub(period);
+            if environment.poll_deadline(Timer::ViolationPenalty, environment.now + delay) {
+                neighbor.is_readmitted = true;
+                environment.request_pass();
+            }
         }
     }
 

@@ -144,8 +144,7 @@ fn a_former_flooder_is_readmitted_if_the_council_needs_its_vote() {
 
 /// Device 4 abstains after the loss of its disk, so the council needs device 3.
 #[test]
-#[should_panic(expected = "expected 6")]
-fn known_issue_a_repaired_sender_of_invalid_messages_stays_shut_out_although_the_council_needs_it() {
+fn a_repaired_sender_of_invalid_messages_is_readmitted_if_the_council_needs_it() {
     let mut simulation = start_settled_mesh(&create_scenario(5, [(0, 1), (0, 2), (0, 4), (1, 4), (2, 3)]));
     let without_route = Message::Routed(Envelope {
         route: Vec::new(),
