@@ -416,6 +416,7 @@ impl Driver {
                     "the state failed its checksum, so the input is recovered from the mesh".into(),
                 );
             }
+            Event::PassLimitReached => error!("the protocol loops without progress; please report this bug"),
             _ => tracing::debug!(?event),
         }
     }

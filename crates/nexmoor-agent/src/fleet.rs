@@ -1,7 +1,8 @@
 //! The manifest in the data directory, and the switch to a newer one.
 //!
-//! A manifest is stored only if its stages build and its address binds, and runs only once it is durable, so a restart never falls back
-//! behind the mesh and never meets a manifest that it cannot run. The directory holds at most two manifests.
+//! A manifest is stored only if its stages build and its address binds, so a restart never meets a manifest that it cannot run. A
+//! client's manifest runs only once it is durable. A neighbor's also runs while its write fails, since the mesh may need this device
+//! as a relay; a restart then fetches it again. The directory holds at most two manifests.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -33,10 +34,10 @@ use crate::{
     ServerError, generate_secret,
 };
 
-/// The wait before a failed write of a received manifest is repeated.
+/// The wait before a failed write of a received manifest, or the check of its address, is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// How long an agent that cannot bind the address of its installed manifest waits for a neighbor to offer a newer one.
+/// How long an agent that cannot bind the address of its manifest listens on all addresses before it tries again.
 const WILDCARD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A manifest that this release can run.
@@ -319,11 +320,16 @@ impl ScheduleCheck {
 
 type Reply = oneshot::Sender<Result<(), StoreError>>;
 
-pub(crate) struct StoreOutcome {
-    signed: Arc<SignedManifest>,
-    result: Result<RunnableManifest, StoreError>,
-    /// `None` for a manifest from the neighbors.
-    reply: Option<Reply>,
+pub(crate) enum StoreOutcome {
+    Checked {
+        signed: Arc<SignedManifest>,
+        /// With the result of its write, which has succeeded for a client's manifest.
+        result: Result<(RunnableManifest, io::Result<()>), StoreError>,
+        /// `None` for a manifest from the neighbors.
+        reply: Option<Reply>,
+    },
+    /// The result of a repeated write of [`Fleet::unwritten`].
+    Rewritten(io::Result<()>),
 }
 
 pub(crate) struct Fleet {
@@ -334,11 +340,13 @@ pub(crate) struct Fleet {
     udp_address: Option<String>,
     /// The bound address, if it is the one in the manifest.
     pub bound_address: Option<SocketAddr>,
-    /// Whether the socket has the wildcard address in place of the one in the manifest.
-    has_wildcard_address: bool,
+    /// Until when the socket has the wildcard address in place of the one in the manifest.
+    wildcard_end: Option<Instant>,
     /// Holds at most one task, so that an older manifest never overwrites a newer one.
     writes: JoinSet<StoreOutcome>,
     stored: Option<RunnableManifest>,
+    /// The latest accepted manifest if its write has failed, and when that is repeated.
+    unwritten: Option<(Arc<SignedManifest>, Instant)>,
     /// The version of a received manifest that was not stored, and the cause.
     failure: Option<(u32, String)>,
     /// A received manifest that waits for the end of a bound cycle. Waiting in `writes` would block a client's correction.
@@ -388,9 +396,10 @@ impl Fleet {
             directory: DeviceDirectory::new(&options.data_directory),
             udp_address: options.udp_address.clone(),
             bound_address: None,
-            has_wildcard_address: false,
+            wildcard_end: None,
             writes: JoinSet::new(),
             stored: None,
+            unwritten: None,
             failure: None,
             deferred: None,
         }
@@ -442,19 +451,24 @@ impl Fleet {
         Ok((manifest.map_err(|error| FileError::new(&path, error))?, damage))
     }
 
-    /// Binds the socket of a starting agent. Without a stored manifest, the device may have had a new address since its
-    /// installation, so it listens on all addresses until its neighbors have had time to offer their manifest.
-    pub fn bind_first_links(
+    /// Returns whether a manifest has reached this device after its installation, and so has passed [`check_address`].
+    fn has_checked_address(&self) -> bool {
+        self.unwritten.is_some() || self.directory.read_signed_manifest(&self.identity.recovery_key).is_ok()
+    }
+
+    /// Binds the socket for `mesh`, or else listens on all addresses, so that the neighbors can offer a manifest with another
+    /// address. The host may have lost the address since its check, or have had a new one since its installation.
+    pub fn bind_socket(
         &mut self,
         hooks: &dyn Hooks,
-        mesh: &Mesh,
-        node: NodeId,
+        (mesh, node): (&Mesh, NodeId),
+        now: Instant,
     ) -> Result<UdpLinks, ServerError> {
         let result = bind_links(self.udp_address.clone(), hooks, mesh, node);
+        self.wildcard_end = None;
         if let Err(error @ ServerError::Bind { address, cause, .. }) = &result
-            && cause.kind() == io::ErrorKind::AddrNotAvailable
             && self.udp_address.is_none()
-            && self.directory.read_signed_manifest(&self.identity.recovery_key).is_err()
+            && (cause.kind() == io::ErrorKind::AddrNotAvailable || self.has_checked_address())
             && let Ok(address) = address.parse::<SocketAddr>()
             && let ip = if address.is_ipv4() {
                 IpAddr::from(Ipv4Addr::UNSPECIFIED)
@@ -464,8 +478,8 @@ impl Fleet {
             // Another agent on this host may have that port. Neighbors reply to the source of a handshake.
             && let Some(links) = [address.port(), 0].into_iter().find_map(|port| UdpLinks::bind(&SocketAddr::new(ip, port).to_string()).ok())
         {
-            warn!(%error, "the agent exits unless a neighbor offers a newer manifest within {WILDCARD_TIMEOUT:?}");
-            self.has_wildcard_address = true;
+            warn!(%error, "the agent listens on all addresses, and tries again in {WILDCARD_TIMEOUT:?}");
+            self.wildcard_end = Some(now + WILDCARD_TIMEOUT);
             return Ok(links);
         }
         result
@@ -568,18 +582,21 @@ impl Fleet {
         let check_mesh = prepare_check(agent, now, self.stored.as_ref().map(|stored| &stored.mesh), check);
         let key = self.identity.keys.to_signing_key().verifying_key().to_bytes();
         let (running, bound_address) = (agent.get_mesh().clone(), self.bound_address);
+        let is_submitted = reply.is_some();
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
             check_mesh(&manifest.mesh)?;
             bound_address.map(|bound| check_address(&manifest.mesh, &running, &key, bound)).transpose()?;
-            write_manifest(&directory, &manifest.signed)?;
-            Ok(manifest)
+            match write_manifest(&directory, &manifest.signed) {
+                Err(error) if is_submitted => Err(error.into()),
+                write_result => Ok((manifest, write_result)),
+            }
         };
         self.writes.spawn(async move {
             tokio::time::sleep(delay).await;
             let result = tokio::task::spawn_blocking(store_manifest).await;
             let result = result.unwrap_or_else(|error| Err(ServerError::System(error.into()).into()));
-            StoreOutcome { signed, result, reply }
+            StoreOutcome::Checked { signed, result, reply }
         });
     }
 
@@ -635,15 +652,34 @@ impl Driver {
             // The next cycle must not be bound during the write.
             self.agent.abandon_council(now, signed.get_header());
             self.fleet.start_write(&self.agent, now, signed, None, None, Duration::ZERO);
+        } else if let Some((signed, retry_time)) = &mut self.fleet.unwritten
+            && *retry_time <= now
+        {
+            *retry_time = now + RETRY_INTERVAL;
+            let (directory, signed) = (self.fleet.directory.clone(), signed.clone());
+            self.fleet
+                .writes
+                .spawn_blocking(move || StoreOutcome::Rewritten(write_manifest(&directory, &signed)));
         }
     }
 
-    pub fn handle_store_outcome(&mut self, StoreOutcome { signed, result, reply }: StoreOutcome) {
+    pub fn handle_store_outcome(&mut self, outcome: StoreOutcome) {
+        let (signed, result, reply) = match outcome {
+            StoreOutcome::Checked { signed, result, reply } => (signed, result, reply),
+            StoreOutcome::Rewritten(result) => return drop(self.fleet.unwritten.take_if(|_| result.is_ok())),
+        };
         let version = signed.get_header().version;
-        let result = result.and_then(|manifest| {
+        let result = result.and_then(|(manifest, write_result)| {
             self.agent.accept_manifest(self.get_now(), signed.clone())?;
             (self.fleet.stored, self.fleet.failure) = (Some(manifest), None);
-            info!(version, "manifest stored");
+            self.fleet.unwritten =
+                write_result.is_err().then(|| (signed.clone(), self.get_now() + RETRY_INTERVAL));
+            match write_result {
+                Ok(()) => info!(version, "manifest stored"),
+                Err(cause) => {
+                    error!(version, %cause, "the manifest cannot be stored, so a restart fetches it again")
+                }
+            }
             Ok(())
         });
         match (result, reply) {
@@ -661,7 +697,7 @@ impl Driver {
                 if matches!(cause, StoreError::Diverged(_)) {
                     self.agent.refuse_manifest(self.get_now(), signed.get_header());
                 }
-                if matches!(cause, StoreError::Write(_) | StoreError::Invalid(ServerError::Bind { .. }))
+                if matches!(cause, StoreError::Invalid(ServerError::Bind { .. }))
                     && self.agent.check_manifest(signed.get_header()).is_ok()
                 {
                     self.fleet.start_write(&self.agent, self.get_now(), signed, None, None, RETRY_INTERVAL);
@@ -673,22 +709,30 @@ impl Driver {
     fn rebind_links(&mut self, mesh: &Mesh, node: NodeId) -> Result<(), ServerError> {
         // The new address may overlap the old one, so the old socket is closed first.
         self.links.close_socket();
-        self.links = bind_links(None, &*self.hooks, mesh, node)?;
+        let now = self.get_now();
+        self.links = self.fleet.bind_socket(&*self.hooks, (mesh, node), now)?;
         self.fleet.bound_address = self.fleet.bound_address.and(Some(self.links.get_local_address()));
-        self.fleet.has_wildcard_address = false;
         Ok(())
     }
 
-    /// Gives up the wildcard address of [`Fleet::bind_first_links`] if no newer manifest is on its way. It is an error if the
-    /// host still lacks the address of the running one.
+    /// Gives up the wildcard address of [`Fleet::bind_socket`] once the running manifest's address binds, unless a newer one is
+    /// on its way. It is an error if the host still lacks the address of the installed manifest, which no agent has checked.
     pub fn expire_wildcard_address(&mut self, now: Instant) -> Result<(), ServerError> {
-        if self.fleet.has_wildcard_address
-            && now >= Instant(0) + WILDCARD_TIMEOUT
-            && self.agent.get_update_status().is_none()
-        {
-            self.rebind_links(&self.agent.get_mesh().clone(), self.get_node())?;
-            self.update_neighbors();
-            self.add_former_addresses();
+        if self.fleet.wildcard_end.is_none_or(|end| now < end) || self.agent.get_update_status().is_some() {
+            return Ok(());
+        }
+        let (mesh, node) = (self.agent.get_mesh().clone(), self.get_node());
+        let address = self.hooks.get_address(&mesh, node).unwrap_or_default();
+        match check_new_address(&address, self.links.get_local_address()) {
+            Ok(()) => {
+                self.rebind_links(&mesh, node)?;
+                self.update_neighbors();
+                self.add_former_addresses();
+            }
+            Err(_) if self.fleet.has_checked_address() => {
+                self.fleet.wildcard_end = Some(now + WILDCARD_TIMEOUT)
+            }
+            Err(cause) => return Err(ServerError::Bind { socket: "UDP socket", address, cause }),
         }
         Ok(())
     }

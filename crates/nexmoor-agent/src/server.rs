@@ -30,6 +30,8 @@ use crate::{DEFAULT_API_ADDRESS, DeviceDirectory, DeviceName, FileError, Hooks, 
 
 /// How long requests in progress, and then the last write, may delay a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// So many that the start of a release, which takes over at any time, has nearly the watchdog's whole timeout.
+const NOTIFICATIONS_PER_TIMEOUT: u32 = 10;
 
 /// How to run an agent.
 #[derive(Clone)]
@@ -143,7 +145,7 @@ impl AgentServer {
         };
         let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(running)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
-        let links = fleet.bind_first_links(&hooks, &mesh, node)?;
+        let links = fleet.bind_socket(&hooks, (&mesh, node), Instant(0))?;
         if options.udp_address.is_none() && hooks.get_address(&mesh, node) == NoHooks.get_address(&mesh, node)
         {
             fleet.bound_address = Some(links.get_local_address());
@@ -203,6 +205,7 @@ impl AgentServer {
             stop_sender.send_replace(true);
             tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
         };
+        let watchdog = notify_watchdog(handle.clone());
         // Each thread drops its sender when it ends, even by a panic, which ends the other.
         let ((api_sender, api_end), (loop_sender, loop_end)) = (oneshot::channel(), oneshot::channel::<()>());
         let serve_api = async move {
@@ -210,6 +213,7 @@ impl AgentServer {
             tokio::select! {
                 () = api::serve_connections(listener, router, handle) => {}
                 () = stop_agent => {}
+                () = watchdog => {}
                 _ = loop_end => {}
             }
         };
@@ -221,6 +225,21 @@ impl AgentServer {
         let _ = runtime.block_on(tokio::time::timeout(SHUTDOWN_TIMEOUT, driver.stop_storage()));
         result
     }
+}
+
+/// Notifies systemd's watchdog, if it has one, for as long as both the API thread and the event loop respond. It never returns.
+///
+/// The variables stay in the environment, since a release that replaces this process has to continue.
+async fn notify_watchdog(handle: AgentHandle) {
+    if let Some(timeout) = sd_notify::watchdog_enabled() {
+        while handle.call_driver(|_| ()).await.is_ok() {
+            if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Watchdog]) {
+                tracing::warn!(%error, "the watchdog cannot be notified at NOTIFY_SOCKET");
+            }
+            tokio::time::sleep(timeout / NOTIFICATIONS_PER_TIMEOUT).await;
+        }
+    }
+    std::future::pending().await
 }
 
 pub(crate) fn bind_links(

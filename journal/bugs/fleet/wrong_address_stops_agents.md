@@ -17,7 +17,7 @@ An agent stores a manifest that changes its address only if it can bind the new 
 ## Rejected and remaining
 
 Running the wrong manifest on the former socket would not bring the undo to two such neighbors, since each would expect the other at its wrong address.
-An address that disappears between the check and the switch still ends the agent.
+An address that disappeared between the check and the switch [also ended the agent](K56.md).
 
 ## Cost
 

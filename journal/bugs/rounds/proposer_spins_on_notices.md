@@ -16,4 +16,4 @@ With only this fix applied to the build that hung, seed 196 passes in 1.5 s. The
 
 **Wrong guess.** Seed 157 was first blamed on the rounds that returning members start, and ba51cc6b [limited those](../../decisions/metastable-failures.md). That limit has no effect on this loop.
 
-**What remains.** Nothing bounds the passes at one instant, so another bug of this kind would also hang the agent. `nexmoor search` has no timeout for a seed: run a long search in chunks under `timeout`.
+The passes at one instant [are now bounded](K47.md).

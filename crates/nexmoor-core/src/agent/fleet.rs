@@ -77,7 +77,8 @@ impl Agent {
         }
     }
 
-    /// Spreads `manifest` and schedules its activation. It must be durable and signed by this mesh's operator.
+    /// Spreads `manifest` and schedules its activation. It must be signed by this mesh's operator, and durable unless a neighbor
+    /// has sent it. No promise under it precedes a durable write of the state, which names its version.
     /// Repeating the running manifest makes this the operator's agent, which names the devices that a switch waits for.
     pub fn accept_manifest(
         &mut self,

@@ -104,24 +104,24 @@ pub(super) struct Membership {
     installed: Arc<Fleet>,
     /// The one in the data directory.
     stored: Option<Arc<Fleet>>,
-    /// A complete manifest that has not been written yet.
-    received: Option<Arc<Fleet>>,
+    /// The latest accepted manifest, while its write fails.
+    unwritten: Option<Arc<Fleet>>,
     pub running: Arc<Fleet>,
 }
 
 impl Membership {
     pub fn new(installed: Arc<Fleet>) -> Self {
-        Self { running: installed.clone(), installed, stored: None, received: None }
+        Self { running: installed.clone(), installed, stored: None, unwritten: None }
     }
 
     /// Applies a fault that killed the agent.
     pub fn apply_fault(&mut self, kind: &FaultKind) {
-        self.received = None;
+        self.unwritten = None;
         self.stored.take_if(|_| matches!(kind, FaultKind::WipeDisk | FaultKind::DamagedDisk));
     }
 
     pub fn get_newest(&self) -> Arc<Fleet> {
-        self.stored.as_ref().unwrap_or(&self.installed).clone()
+        self.unwritten.as_ref().or(self.stored.as_ref()).unwrap_or(&self.installed).clone()
     }
 }
 
@@ -141,16 +141,24 @@ impl Device {
         })
     }
 
-    fn store_manifest(&mut self, fleet: Arc<Fleet>) -> Option<Result<(), UpdateError>> {
+    fn store_manifest(&mut self, fleet: Arc<Fleet>, is_durable: bool) -> Option<Result<(), UpdateError>> {
         let (agent, now) = self.get_running_agent()?;
         let result = agent.accept_manifest(now, fleet.plan.signed_manifest.clone());
-        self.membership.stored = result.is_ok().then_some(fleet).or(self.membership.stored.take());
+        match result {
+            Ok(()) if is_durable => (self.membership.stored, self.membership.unwritten) = (Some(fleet), None),
+            Ok(()) => self.membership.unwritten = Some(fleet),
+            Err(_) => {}
+        }
         self.drain_agent();
         Some(result)
     }
 
     /// Stores a received manifest, and activates it when that is due.
     pub fn advance_update(&mut self) {
+        let is_writable = !self.condition.has_failing_writes;
+        if let Some(fleet) = self.membership.unwritten.take_if(|_| is_writable) {
+            self.membership.stored = Some(fleet);
+        }
         let Some((agent, now)) = self.get_running_agent() else { return };
         let is_due = agent.is_activation_due(now) && agent.is_quiescent();
         if let Some(manifest) = agent.poll_manifest() {
@@ -158,10 +166,7 @@ impl Device {
             if manifest.get_bytes() != fleet.plan.signed_manifest.get_bytes() {
                 self.report_violation("the received manifest differs from the signed one".into());
             }
-            self.membership.received = Some(fleet);
-        }
-        if let Some(fleet) = self.membership.received.take_if(|_| !self.condition.has_failing_writes) {
-            self.store_manifest(fleet);
+            self.store_manifest(fleet, is_writable);
         } else if is_due {
             let (unix_time, Some(config)) =
                 (self.get_unix_time(), self.build_config(self.membership.get_newest()))
@@ -327,7 +332,8 @@ impl Simulation {
     fn submit_fleet(&mut self, device: NodeId, fleet: Arc<Fleet>) -> Option<Result<(), UpdateError>> {
         let version = fleet.get_version();
         self.schedule_start(fleet.clone());
-        let result = self.scheduler.update_device(device, self.now, |device| device.store_manifest(fleet));
+        let result =
+            self.scheduler.update_device(device, self.now, |device| device.store_manifest(fleet, true));
         if self.keeps_values && matches!(result, Some(Ok(()))) {
             self.keep_values(device, version);
         }

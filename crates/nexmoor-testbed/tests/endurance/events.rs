@@ -120,8 +120,7 @@ impl Fleet {
 
     /// Returns the devices without a fault that are connected to the most others, given `faults`.
     fn find_healthy_nodes(&self, faults: &BTreeMap<NodeId, (EventKind, usize)>) -> BTreeSet<NodeId> {
-        // A device with a full disk cannot store the next manifest, and then relays nothing.
-        let is_off = |kind: &EventKind| *kind != EventKind::ClockStep;
+        let is_off = |kind: &EventKind| !matches!(kind, EventKind::ClockStep | EventKind::FullDisk);
         let dead = faults.iter().filter(|(_, (kind, _))| is_off(kind)).map(|(node, _)| *node).collect();
         let mut largest = find_survivors(&self.mesh, &dead);
         largest.retain(|node| !faults.contains_key(node));

@@ -32,6 +32,27 @@ async fn a_device_that_cannot_bind_its_new_address_gets_the_corrected_plan() {
     assert_settled(&agents[3].wait_for_fresh_answer().await, 0.25, 1);
 }
 
+#[tokio::test]
+async fn a_device_that_loses_its_new_address_before_the_switch_gets_the_corrected_plan() {
+    let mesh = TestMesh::new(4);
+    let mut agents = mesh.install_devices();
+    agents[3].submit_moisture(0.25).await;
+    let nodes = fs::read_to_string(mesh.get_path("nodes.csv")).unwrap();
+    write_new_addresses(&mesh, &[3]);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    agents[3].client.update_manifest(fs::read(mesh.get_path("plan/manifest.bin")).unwrap()).await.unwrap();
+    let address = mesh.plan.mesh.get_manifest().devices[3].address.as_deref().unwrap();
+    let _occupied = UdpSocket::bind(address.replace(".2:", ".3:")).unwrap();
+    agents[3].wait_for_status(|status| status.manifest_version == 2).await;
+    agents[3].kill_process();
+    agents[3] = mesh.start_device("device3");
+
+    fs::write(mesh.get_path("nodes.csv"), nodes).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 3).await;
+    assert_settled(&agents[3].wait_for_fresh_answer().await, 0.25, 1);
+}
+
 fn write_new_addresses(mesh: &TestMesh, moved: &[usize]) {
     let mut nodes = fs::read_to_string(mesh.get_path("nodes.csv")).unwrap();
     for &index in moved {

@@ -32,3 +32,4 @@ mod standby_links;
 mod submissions;
 mod suspensions;
 mod upgrade;
+mod watchdog;

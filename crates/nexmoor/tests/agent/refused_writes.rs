@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use crate::harness::TestMesh;
+use crate::harness::{TestMesh, assert_settled};
 
 const INPUT: &str = r#"{"moisture": 0.5}"#;
 
@@ -31,4 +31,23 @@ async fn a_stored_input_survives_the_destruction_of_either_slot() {
         let status = mesh.start_agent(0).client.get_status().await.unwrap();
         assert_eq!(status.input.unwrap()["moisture"], 0.5, "{path}");
     }
+}
+
+/// A directory in place of the temporary file fails the writes of the manifest, and no others.
+#[tokio::test]
+async fn an_agent_that_cannot_store_a_manifest_runs_it_and_stores_it_later() {
+    let mesh = TestMesh::new(4);
+    let mut agents = mesh.install_devices();
+    agents[3].submit_moisture(0.25).await;
+    fs::create_dir(mesh.get_path("device3/data/manifest.new")).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[3].submit_moisture(0.5).await;
+    agents[3].kill_process();
+    agents[3] = mesh.start_device("device3");
+    agents[3].wait_for_status(|status| status.manifest_version == 2).await;
+    assert_settled(&agents[3].wait_for_fresh_answer().await, 0.5, 1);
+
+    fs::remove_dir(mesh.get_path("device3/data/manifest.new")).unwrap();
+    agents[3].wait_for_status(|_| mesh.get_path("device3/data/manifest.bin").exists()).await;
 }

@@ -101,12 +101,29 @@ fn a_transfer_survives_a_power_loss_of_the_whole_mesh() {
 }
 
 #[test]
-fn a_device_switches_only_once_the_manifest_is_durable() {
-    let scenario = create_scenario().add_fault(FaultKind::FailingWrites, [4], 19.0, 120.0);
+fn a_device_that_cannot_store_the_manifest_fetches_it_after_each_restart() {
+    let scenario = create_scenario()
+        .add_fault(FaultKind::FailingWrites, [4], 19.0, 180.0)
+        .add_fault(FaultKind::Crash, [4], 120.0, 121.0)
+        .add_fault(FaultKind::Crash, [4], 220.0, 221.0);
     let mut simulation = start_transfer(&scenario, 4);
-    simulation.run_until(119.0);
-    assert_eq!([4, 5].map(|index| simulation.get_manifest_version(NodeId(index))), [1, 2]);
+    for (time_s, expected_version) in [(119.0, 2), (121.001, 1), (179.0, 2), (221.001, 2)] {
+        simulation.run_until(time_s);
+        assert_eq!(simulation.get_manifest_version(NodeId(4)), expected_version, "at {time_s} s");
+    }
     wait_for_value(&mut simulation, 2, 9.5, 30.0);
+    check_settled_values(&simulation, 2, 9.5);
+}
+
+/// Every path between the two halves of the chain, and so every quorum, needs device 3.
+#[test]
+fn a_relay_that_cannot_store_the_manifest_keeps_the_mesh_connected() {
+    let scenario = crate::support::create_scenario(7, (0..6).map(|index| (index, index + 1)))
+        .add_readings(0, |index| vec![index.into()])
+        .add_fault(FaultKind::FailingWrites, [3], 19.0, Fault::NEVER_S);
+    let mut simulation = start_simulation(&scenario, 1);
+    let version = submit_update(&mut simulation, &scenario.deployment, 0);
+    wait_for_devices(&mut simulation, (0..7).filter(|index| *index != 3), version, 3.0, 120.0);
 }
 
 /// Runs an update past two corrupt devices, and checks that the honest ones switch together and send little.
