@@ -41,7 +41,7 @@ The council holds the start after 31 s and every device after 35 s, and every de
 
 - Every deployment has one more command, and so has every epoch.
 - A mesh of one or two devices needs an epoch after a lost disk. The former recovery could not be told from the history that decided a round twice.
-- A council member that was not listed votes only after a round has confirmed it. If the listed members lose their quorum before that, the installation needs an epoch.
+- A council member that was not listed voted only after a round had confirmed it, so one failure during an installation could need an epoch. [Late members](late-members.md) now vote at once.
 - A device outside the council cannot know that its disk is the first, so it replies 503 in place of 202 until its first round.
 - An upgraded mesh has no signed start. A disk that joins it later assumes the id that follows from the recovery key, but gives that up for a signed start, since a corrupt neighbor could have withheld one.
   So only the disks that took part in the upgrade, or in a later start, report a second start of such a mesh as a conflict.

@@ -13,3 +13,12 @@ The model checker finds that schedule (`the_checker_finds_two_decisions_if_a_tok
 **Tests.** `devices_that_start_after_a_failure_restore_the_quorum` failed before. `copied_tokens_do_not_vote_once_the_log_has_seen_their_devices` and `a_late_member_votes_beside_a_corrupt_one_or_beside_copies_of_every_token` guard the other side.
 
 **Cost.** A few bytes in each decision while a planned member has never started. A log of an earlier release lists nobody, so its members [read their entries](../upgrades/upgrade_ignores_tokens.md). A member that votes before any round has heard it is still listed, and a copy of its token counts as a rolled-back disk.
+
+## Again, after the tokens were removed
+
+[`nexmoor start`](../../decisions/first-start.md) brought the bug back, and a passing test expected the epoch. The scripts `staggered_first_start`, `late_first_start` and `late_first_start_cannot_vote` showed it.
+
+**Fix.** The start lists the [late members](../../decisions/late-members.md), which vote until a decision has heard them. A lock then needs enough other signers.
+
+**Tests.** `devices_that_start_after_a_failure_restore_the_quorum` and `a_late_device_replaces_a_listed_one_that_fails_before_the_first_round`.
+`reinstalled_late_devices_decide_no_round_again` and the model `late_members_that_vote_and_lose_their_disks_decide_no_round_again` guard the other side.

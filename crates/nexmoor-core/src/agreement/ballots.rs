@@ -3,6 +3,7 @@
 use alloc::sync::Arc;
 
 use super::acceptor::{binds_wrong_cycle, verify_lock};
+use super::late_members::build_lock_threshold;
 use super::proposer::{Context, Event, Proposer};
 use crate::crypto::Digest;
 use crate::rpc::Topic;
@@ -56,19 +57,21 @@ pub(crate) fn handle_refusal(
 }
 
 /// Returns the council's threshold with its members in the order in which this device asks them: by the hops of their routes
-/// around the known failures. The excluded and the absent ones of the latest proposal come later.
+/// around the known failures. The excluded and the absent ones of the latest proposal come later, and so do the late
+/// members, whose votes are only needed in place of others.
 pub(crate) fn order_voters(runtime: &Runtime) -> Threshold {
     let (council, environment) = (&runtime.get_configuration().council, &runtime.environment);
     let Forwarder { router, detector, .. } = &runtime.transport.forwarder;
     let reachable = runtime.transport.list_reachable(environment, &council.members);
     let paths = router.find_paths(environment, &detector.links, &reachable, &[]);
     let header = runtime.endorsements.find_latest_proposal().and_then(|proposal| proposal.get_header());
-    let mut threshold = Threshold::for_quorum(council);
+    let mut threshold = build_lock_threshold(runtime);
     threshold.members.sort_by_cached_key(|member| {
         let rank = paths.iter().position(|path| path.last() == Some(member));
         let is_absent = header.is_some_and(|header| header.membership.absent.contains(*member));
         let penalty = if is_absent { ABSENCE_PENALTY_HOPS } else { 0 };
-        (router.is_suspect(*member), rank.map_or(usize::MAX, |rank| paths[rank].len() + penalty), rank)
+        let hop_count = rank.map_or(usize::MAX, |rank| paths[rank].len() + penalty);
+        (router.is_suspect(*member), threshold.late_members.contains(member), hop_count, rank)
     });
     threshold
 }

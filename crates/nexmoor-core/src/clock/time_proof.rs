@@ -21,7 +21,12 @@ const DRIFT_DIVISOR: u32 = 10_000;
 
 fn build_threshold(mesh: &Mesh) -> Threshold {
     let members = select_sample(mesh).members;
-    Threshold { count: members.len() / 2 + 1, members, needs_common_neighbor: false }
+    Threshold {
+        count: members.len() / 2 + 1,
+        members,
+        needs_common_neighbor: false,
+        late_members: Default::default(),
+    }
 }
 
 /// Returns whether a clock that shows `time` has passed `statement` within the last period.

@@ -80,6 +80,7 @@ mod tests {
             manifest_digest: Digest::default(),
             continued_log_id,
             nonces: Vec::from([nonce]),
+            late_members: Default::default(),
         }
     }
 

@@ -7,6 +7,7 @@ use alloc::vec::Vec;
 
 use super::{CouncilDisks, LogId, StartList};
 use crate::manifest::Lineage;
+use crate::wire::NodeSet;
 use crate::{Manifest, Mesh, NodeId};
 
 /// The latest start that a plan directory has recorded.
@@ -80,6 +81,7 @@ pub fn plan_start(
             manifest_digest: mesh.get_digest(),
             continued_log_id: None,
             nonces: Vec::new(),
+            late_members: NodeSet::default(),
         },
         epoch_version: manifest.get_epoch_version(),
         is_added: &|node| {
@@ -134,7 +136,9 @@ impl StartContext<'_> {
             Ok(StartPlan::Unneeded(log_id))
         } else {
             let continued_log_id = (!is_new_log).then_some(log_id);
-            Ok(StartPlan::Sign(StartList { continued_log_id, nonces, ..self.empty_list }))
+            let is_late = |node: &NodeId| is_new_log && !disks.reports.contains_key(node);
+            let late_members = self.council.iter().copied().filter(is_late).collect();
+            Ok(StartPlan::Sign(StartList { continued_log_id, nonces, late_members, ..self.empty_list }))
         }
     }
 }
@@ -166,6 +170,7 @@ mod tests {
                 manifest_digest: Digest::default(),
                 continued_log_id: None,
                 nonces: Vec::new(),
+                late_members: NodeSet::default(),
             },
             epoch_version,
             is_added: &|node| manifest_version > 1 && node.0 >= 2,

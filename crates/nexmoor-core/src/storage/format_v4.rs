@@ -201,7 +201,7 @@ fn convert_member(member: Member, iterations: Iterations) -> format_v5::Member {
     // A decided epoch that lists the nonce of an invited disk is younger than that disk.
     let listing = latest.filter(|latest| {
         member.is_invited
-            && member.disk_nonce.is_some_and(|nonce| latest.extension.legacy_admissions.1.contains(&nonce))
+            && member.disk_nonce.is_some_and(|nonce| latest.extension.legacy_nonces.contains(&nonce))
     });
     // A first-start token may be a copy, so it counts only for a disk that has voted by it.
     let is_admitted = member.is_founder && member.complete_from == Some(Round(1));

@@ -32,6 +32,8 @@ pub struct Threshold {
     /// Whether two signers must have a common neighbor. One of them is then honest, unless that neighbor has two
     /// corrupt neighbors.
     pub needs_common_neighbor: bool,
+    /// Those of `members` that may have lost earlier votes. See [`Self::compute_early_signer_count`].
+    pub late_members: Vec<NodeId>,
 }
 
 /// Returns the indexes of two of `signers` that have a common neighbor.
@@ -50,6 +52,17 @@ impl Threshold {
             members: committee.members.clone(),
             count: committee.quorum.into(),
             needs_common_neighbor: false,
+            late_members: Vec::new(),
+        }
+    }
+
+    /// Returns how many signers must not be late members: so many that they include one of any `count` members, and one
+    /// of any other such set of signers.
+    pub fn compute_early_signer_count(&self) -> usize {
+        let (member_count, late_count) = (self.members.len(), self.late_members.len());
+        match late_count {
+            0 => 0,
+            _ => member_count.saturating_sub(self.count).max(member_count.saturating_sub(late_count) / 2) + 1,
         }
     }
 
@@ -82,6 +95,8 @@ impl Threshold {
     /// Returns whether the distinct devices `signers` are enough. Nobody has a common neighbor in a mesh of two.
     pub fn is_met(&self, mesh: &Mesh, signers: &[NodeId]) -> bool {
         signers.len() >= self.count
+            && signers.iter().filter(|signer| !self.late_members.contains(signer)).count()
+                >= self.compute_early_signer_count()
             && signers.iter().all(|signer| self.members.contains(signer))
             && (!self.needs_common_neighbor
                 || mesh.get_node_count() <= 2

@@ -4,12 +4,14 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::{ExtendedOption, NodeSet};
 use crate::crypto::{Digest, PublicKey, Signature, SigningKey, Verifier, sign_digest};
 use crate::manifest::OperatorCertificate;
 use crate::{LogId, Manifest, Mesh, Round};
 
 /// The operator's statement that the boots with `nonces` run on disks that have lost no vote under one manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedStartList", into = "EncodedStartList")]
 pub struct StartList {
     /// The version of that manifest.
     pub manifest_version: u32,
@@ -19,6 +21,26 @@ pub struct StartList {
     pub continued_log_id: Option<LogId>,
     /// The nonces of council members, ascending.
     pub nonces: Vec<u64>,
+    /// In a new log: the council members that have not answered the poll, and may vote before a round confirms their disks.
+    pub late_members: NodeSet,
+}
+
+/// Without `late_members`, a [`StartList`] encodes as earlier releases have signed it.
+#[derive(Serialize, Deserialize)]
+struct EncodedStartList(u32, Digest, ExtendedOption<LogId, NodeSet>, Vec<u64>);
+
+impl From<StartList> for EncodedStartList {
+    fn from(list: StartList) -> Self {
+        let extended = ExtendedOption::new(list.continued_log_id, list.late_members);
+        Self(list.manifest_version, list.manifest_digest, extended, list.nonces)
+    }
+}
+
+impl From<EncodedStartList> for StartList {
+    fn from(EncodedStartList(manifest_version, manifest_digest, extended, nonces): EncodedStartList) -> Self {
+        let (continued_log_id, late_members) = extended.into_parts();
+        Self { manifest_version, manifest_digest, continued_log_id, nonces, late_members }
+    }
 }
 
 impl StartList {
@@ -92,6 +114,7 @@ mod tests {
                 manifest_digest: Digest::default(),
                 continued_log_id: None,
                 nonces,
+                late_members: NodeSet::default(),
             };
             let certificate = OperatorCertificate::sign(issuer, operator_key.verifying_key().to_bytes(), 0);
             let signature = sign_digest(signer, list.compute_digest());

@@ -125,6 +125,9 @@ impl VoteCollector {
     fn select_signatures(&self, mesh: &Mesh) -> Option<Signatures> {
         let signers = self.verified.list_signers();
         self.threshold.is_met(mesh, &signers).then_some(())?;
+        if !self.threshold.late_members.is_empty() {
+            return Some(self.verified.clone());
+        }
         let pair = find_pair(mesh, &signers).unwrap_or_default().map(|index| signers.get(index).copied());
         let mut selected = self.verified.clone();
         selected.individual.sort_by_key(|(signer, _)| !pair.contains(&Some(*signer)));

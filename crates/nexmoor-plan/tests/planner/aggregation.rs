@@ -115,8 +115,12 @@ impl Committee {
         let plan = plan_chain(6, true, KeySource::Seeded(1));
         let mut manifest = plan.mesh.get_manifest().clone();
         manifest.devices[4].aggregation_key = None;
-        let threshold =
-            Threshold { members: (0..5).map(NodeId).collect(), count: 3, needs_common_neighbor: true };
+        let threshold = Threshold {
+            members: (0..5).map(NodeId).collect(),
+            count: 3,
+            needs_common_neighbor: true,
+            late_members: Vec::new(),
+        };
         let (mesh, collector) = (Mesh::new(manifest).unwrap(), VoteCollector::new(STATEMENT, threshold));
         Self { plan, mesh, collector, check_count: 0.into() }
     }

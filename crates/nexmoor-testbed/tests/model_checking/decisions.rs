@@ -1,7 +1,7 @@
-//! D1, D2 and F1. The members are the product's [`Voter`], [`DiskHistory`], [`UsedCycles`] and [`Committee`].
+//! D1, D2, F1 and F2. The members are the product's [`Voter`], [`DiskHistory`], [`UsedCycles`] and [`Committee`].
 
 use nexmoor_core::manifest::Committee;
-use nexmoor_core::wire::UsedCycles;
+use nexmoor_core::wire::{Threshold, UsedCycles};
 use nexmoor_core::{DiskHistory, NodeId, Round, Voter};
 use stateright::{Model, Property};
 
@@ -40,8 +40,10 @@ enum DiskFault {
 struct Council {
     committee: Committee,
     corrupt_count: usize,
-    /// The members that the start does not list. Round 0 may confirm their boots.
+    /// The members whose nonces the start does not list. Round 0 may confirm their boots.
     late_count: usize,
+    /// The least number of other signers of a lock in round 0. Unless it is 0, the late members vote in that round on any disk.
+    early_signer_count: usize,
     disk_fault: DiskFault,
     /// The most members that lose their disks.
     disk_fault_count: usize,
@@ -91,6 +93,7 @@ impl Council {
             committee,
             corrupt_count,
             late_count: 0,
+            early_signer_count: 0,
             disk_fault: DiskFault::Empty,
             disk_fault_count: 0,
             view_counts,
@@ -101,6 +104,19 @@ impl Council {
         Self { disk_fault, disk_fault_count, ..self }
     }
 
+    fn add_late_members(self, late_count: usize) -> Self {
+        let late_members = self.committee.members[..late_count].to_vec();
+        let threshold = Threshold { late_members, ..Threshold::for_quorum(&self.committee) };
+        Self { late_count, early_signer_count: threshold.compute_early_signer_count(), ..self }
+    }
+
+    fn is_locked(&self, state: &State, (round, view): (usize, usize), proposal: Proposal) -> bool {
+        let has_signed = |member: &Member| member.prepares[round][view][proposal];
+        let early_count = state.iter().filter(|member| !member.is_late && has_signed(member)).count();
+        self.is_quorum(state, has_signed)
+            && (round > 0 || early_count + self.corrupt_count >= self.early_signer_count)
+    }
+
     fn is_quorum(&self, state: &State, has_signed: impl Fn(&Member) -> bool) -> bool {
         state.iter().filter(|member| has_signed(member)).count() + self.corrupt_count
             >= self.committee.quorum.into()
@@ -108,15 +124,6 @@ impl Council {
 
     fn is_decided(&self, state: &State, round: usize, proposal: Proposal) -> bool {
         (0..MAX_VIEW_COUNT).any(|view| self.is_quorum(state, |member| member.commits[round][view][proposal]))
-    }
-
-    /// Adds the vote of member `index`. The signers of a complete certificate do not matter, so it then names all.
-    fn add_vote(&self, state: &mut State, index: usize, select_vote: impl Fn(&mut Member) -> &mut bool) {
-        *select_vote(&mut state[index]) = true;
-        let vote_count = state.iter_mut().map(&select_vote).filter(|vote| **vote).count();
-        if vote_count + self.corrupt_count >= self.committee.quorum.into() {
-            state.iter_mut().for_each(|member| *select_vote(member) = true);
-        }
     }
 
     fn list_member_actions(&self, state: &State, member: &Member) -> Vec<Action> {
@@ -135,13 +142,16 @@ impl Council {
                     .map(Action::ReceiveDecision),
             );
         }
-        let is_trusted = self.disk_fault == DiskFault::EmptyWithDecision && round > 0;
+        let is_trusted = if round == 0 {
+            member.is_late && self.early_signer_count > 0
+        } else {
+            self.disk_fault == DiskFault::EmptyWithDecision
+        };
         if !is_trusted && !member.disk.allows_vote(Round(round as u64)) {
             return actions;
         }
         for (view, proposal) in (0..self.view_counts[round]).flat_map(|view| [(view, 0), (view, 1)]) {
-            let is_locked =
-                |view: &usize| self.is_quorum(state, |other| other.prepares[round][*view][proposal]);
+            let is_locked = |view: &usize| self.is_locked(state, (round, *view), proposal);
             let lock_view = (0..=view).rfind(is_locked).map(|view| view as u64);
             let used_cycles =
                 UsedCycles::default().add_cycle(member.decision.and_then(|index| BINDING_CYCLES[index]));
@@ -179,11 +189,18 @@ impl Model for Council {
         match action {
             Action::Prepare { view, proposal, lock_view } => {
                 member.voter.prepare_value(view as u64, proposal, lock_view).then_some(())?;
-                self.add_vote(&mut next, index, |member| &mut member.prepares[round][view][proposal]);
+                member.prepares[round][view][proposal] = true;
+                // The signers of a complete certificate do not matter, so it then names all.
+                if self.is_locked(&next, (round, view), proposal) {
+                    next.iter_mut().for_each(|member| member.prepares[round][view][proposal] = true);
+                }
             }
             Action::Commit { view, proposal } => {
                 member.voter.commit_value(view as u64, proposal).then_some(())?;
-                self.add_vote(&mut next, index, |member| &mut member.commits[round][view][proposal]);
+                member.commits[round][view][proposal] = true;
+                if self.is_quorum(&next, |member| member.commits[round][view][proposal]) {
+                    next.iter_mut().for_each(|member| member.commits[round][view][proposal] = true);
+                }
             }
             Action::ReceiveDecision(proposal) => {
                 (member.decision, member.voter) = (Some(proposal), Voter::default());
@@ -283,6 +300,34 @@ fn a_late_member_votes_beside_a_corrupt_one_or_beside_reinstalled_ones() {
     assert_invariants(Council { late_count: 1, ..Council::new(4, 1, &[1, 2]) });
     let council = Council { late_count: 1, ..Council::new(4, 0, &[1, 2]) };
     assert_invariants(council.add_disk_faults(DiskFault::Empty, 4));
+}
+
+#[test]
+fn a_late_member_votes_before_its_confirmation_beside_a_corrupt_one() {
+    assert_invariants(Council::new(4, 1, &[2]).add_late_members(1));
+}
+
+#[test]
+fn late_members_that_vote_and_lose_their_disks_decide_no_round_again() {
+    assert_invariants(Council::new(3, 0, &[2]).add_late_members(1).add_disk_faults(DiskFault::Empty, 3));
+    assert_invariants(Council::new(4, 0, &[2]).add_late_members(1).add_disk_faults(DiskFault::Empty, 1));
+    assert_invariants(Council::new(6, 0, &[1]).add_late_members(2).add_disk_faults(DiskFault::Empty, 2));
+}
+
+#[test]
+fn the_checker_finds_two_decisions_if_a_lock_needs_one_early_signer_less() {
+    for (member_count, late_count) in [(3, 1), (6, 2)] {
+        let mut council = Council::new(member_count, 0, &[1]).add_late_members(late_count);
+        council.early_signer_count -= 1;
+        assert_counterexample(council.add_disk_faults(DiskFault::Empty, late_count), ONE_DECISION);
+    }
+}
+
+/// A late member that loses its disk after a vote counts as a rolled-back one in that round.
+#[test]
+fn the_checker_finds_two_decisions_with_a_corrupt_member_and_a_late_one_that_loses_its_votes() {
+    let council = Council::new(4, 1, &[1]).add_late_members(1);
+    assert_counterexample(council.add_disk_faults(DiskFault::Empty, 1), ONE_DECISION);
 }
 
 #[test]

@@ -214,9 +214,10 @@ async fn an_idle_mesh_that_loses_its_quorum_before_the_last_members_join_accepts
     mesh.start_mesh("plan", &agents[0]);
     agents[0].submit_moisture(0.25).await;
     agents[0].wait_for_fresh_answer().await;
-    agents.truncate(3);
+    // The late members could stand in for one device.
+    agents.truncate(2);
     agents.extend(install_devices(&mesh, "device", 4..6));
-    mesh.run_checked("plan . --out plan --new-epoch --lost 3", 0, "New epoch");
+    mesh.run_checked("plan . --out plan --new-epoch --lost 2 --lost 3", 0, "New epoch");
     // The latest round lists the late members as absent, so this attempt may be refused.
     if !mesh.run_command(&format!("update-manifest plan --agent {}", agents[0].address)).status.success() {
         agents[0].wait_for_status(|status| status.is_log_stalled).await;

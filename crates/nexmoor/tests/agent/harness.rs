@@ -142,6 +142,7 @@ impl TestMesh {
             manifest_digest: mesh.get_digest(),
             continued_log_id: None,
             nonces: agents.iter().map(|agent| agent.read_nonce().unwrap()).collect(),
+            late_members: Default::default(),
         };
         let start = encode_value(&SignedStart::sign(list, manifest, &self.plan.operator_key));
         let body = json!({ "signed_start": hex::encode(start) }).to_string();

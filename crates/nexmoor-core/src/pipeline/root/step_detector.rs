@@ -75,7 +75,8 @@ pub(super) fn build_reset_proposal(runtime: &Runtime) -> Endorsement {
     let mut proposal =
         Proposal { round: previous.round.get_next(), configuration: None, ..Proposal::clone(previous) };
     proposal.extension.deferred_cycle = None;
-    proposal.extension.legacy_admissions = Default::default();
+    proposal.extension.late_members = crate::agreement::list_late_members(runtime).into_iter().collect();
+    proposal.extension.legacy_nonces.clear();
     proposal.extension.is_reset_due = true;
     Endorsement { proposal: Arc::new(proposal) }
 }

@@ -1,4 +1,4 @@
-//! An empty disk votes only if the operator's start lists it, or once a decision holds its boot.
+//! An empty disk votes only if the operator's start lists it or its device as late, or once a decision holds its boot.
 
 use nexmoor_core::NodeId;
 use nexmoor_core::founding::StartRefusal;
@@ -24,9 +24,8 @@ fn start_epoch(simulation: &mut Simulation, scenario: &Scenario) {
     }));
 }
 
-/// The late devices cannot be told from reinstalled ones.
 #[test]
-fn devices_that_start_after_a_failure_restore_the_quorum_by_an_epoch() {
+fn devices_that_start_after_a_failure_restore_the_quorum() {
     for (node_count, early_count) in [(5, 4), (6, 4), (9, 6)] {
         let scenario = create_ring(node_count)
             .add_readings(0, |_| vec![1.0])
@@ -37,10 +36,51 @@ fn devices_that_start_after_a_failure_restore_the_quorum_by_an_epoch() {
         assert_eq!(get_total(&simulation, NodeId(1)), Some(early_count.into()));
         assert_eq!(simulation.get_stored_state(NodeId(early_count)), None);
         simulation.run_until(101.0);
-        assert!(!settles_new_input(&mut simulation, NodeId(1)));
-        start_epoch(&mut simulation, &scenario);
         acknowledge_input(&mut simulation, NodeId(1), 2.0);
     }
+}
+
+#[test]
+fn a_late_device_replaces_a_listed_one_that_fails_before_the_first_round() {
+    let scenario = create_ring(5).add_readings(0, |_| vec![1.0]).add_fault(FaultKind::Crash, [4], -1e3, 60.0);
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+    simulation.run_until(2.0);
+    simulation.start_mesh(NodeId(1)).unwrap();
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(0)], PERMANENT_S);
+    simulation.run_until(59.0);
+    assert!(simulation.get_status(NodeId(1)).unwrap().is_catching_up);
+    simulation.run_until(61.0);
+    acknowledge_input(&mut simulation, NodeId(1), 2.0);
+}
+
+/// Devices 4 and 5 are late. They decide a round with 0, 1 and 2, lose their disks, and then meet 3, which has missed that
+/// round, and 2, which has been restored. Those four are a quorum, with too few early members.
+#[test]
+fn reinstalled_late_devices_decide_no_round_again() {
+    let links = (0..6).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let scenario = create_scenario(6, links)
+        .add_readings(0, |_| vec![1.0])
+        .add_fault(FaultKind::Crash, 4..6, -1e3, 100.0)
+        .add_fault(FaultKind::Crash, [3], 90.0, 150.0)
+        .add_fault(FaultKind::Crash, 0..2, 140.0, Fault::NEVER_S)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 95.0 }, [2], 140.0, 150.0)
+        .add_fault(FaultKind::WipeDisk, 4..6, 140.0, 150.0);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(101.0);
+    acknowledge_input(&mut simulation, NodeId(1), 5.0);
+    simulation.run_until(151.0);
+    assert!(!settles_new_input(&mut simulation, NodeId(3)));
+}
+
+/// The other disk may be an old copy, as in `an_empty_disk_and_an_old_one_of_two_decide_no_round_again`.
+#[test]
+#[should_panic(expected = "the mesh needs an epoch")]
+fn known_issue_one_of_two_members_remembers_for_an_empty_one() {
+    let mut simulation = start_mesh(create_scenario(2, [(0, 1)]), 1);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &[NodeId(0)], 0.1);
+    simulation.run_for(1.0);
+    assert!(settles_new_input(&mut simulation, NodeId(1)), "the mesh needs an epoch");
 }
 
 /// Installs `nodes` again from the plan directory. They start after 5 s.

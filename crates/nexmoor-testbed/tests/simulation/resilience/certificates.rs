@@ -14,8 +14,12 @@ use super::{MEAN, create_ring, create_scenario, list_ring_links, list_settled_an
 fn a_certificate_needs_distinct_members_with_a_common_neighbor_and_one_content() {
     let simulation = Simulation::new(&create_ring(20), 1).unwrap();
     let (mesh, keys) = (simulation.get_mesh(), &simulation.get_plan().device_keys);
-    let threshold =
-        Threshold { members: [0, 1, 2, 7, 14].map(NodeId).into(), count: 3, needs_common_neighbor: true };
+    let threshold = Threshold {
+        members: [0, 1, 2, 7, 14].map(NodeId).into(),
+        count: 3,
+        needs_common_neighbor: true,
+        late_members: Vec::new(),
+    };
     let endorse_round =
         |round| Endorsement { proposal: Arc::new(Proposal { round: Round(round), ..Proposal::default() }) };
     let signed = endorse_round(1);
