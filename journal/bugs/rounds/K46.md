@@ -10,3 +10,5 @@ An earlier one may have been recovered in place of the disk's input, which a rou
 **Test.** `an_empty_disk_that_stores_an_input_and_restarts_in_isolation_settles_without_a_submission`. Seed 710529, which had ended without contributors, passed before this fix.
 
 **What remains.** An old copy of a disk gives a 202, so it keeps its conflict. So does an empty disk with `input_replicas = 0`, where the site disputes the entry and cannot tell the two kinds of disk apart.
+
+**Changed tests.** Three schedules bring back an empty disk with an older input, and expected the conflict. They now expect the device to settle on the later, acknowledged input.

@@ -210,15 +210,16 @@ async fn a_start_without_a_quorum_signs_nothing_and_a_later_member_joins_by_a_ro
 async fn an_idle_mesh_that_loses_its_quorum_before_the_last_members_join_accepts_an_epoch() {
     let mesh = TestMesh::new(6);
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
-    let mut agents = install_devices(&mesh, "device", 0..4);
+    let mut agents = install_devices(&mesh, "device", 0..6);
     mesh.start_mesh("plan", &agents[0]);
+    // The start lists these two, so their second disks do not vote as those of late members would.
+    agents.truncate(4);
     agents[0].submit_moisture(0.25).await;
     agents[0].wait_for_fresh_answer().await;
-    // The late members could stand in for one device.
-    agents.truncate(2);
-    agents.extend(install_devices(&mesh, "device", 4..6));
-    mesh.run_checked("plan . --out plan --new-epoch --lost 2 --lost 3", 0, "New epoch");
-    // The latest round lists the late members as absent, so this attempt may be refused.
+    agents.truncate(3);
+    agents.extend(install_devices(&mesh, "new", 4..6));
+    mesh.run_checked("plan . --out plan --new-epoch --lost 3", 0, "New epoch");
+    // The latest round lists the reinstalled members as absent, so this attempt may be refused.
     if !mesh.run_command(&format!("update-manifest plan --agent {}", agents[0].address)).status.success() {
         agents[0].wait_for_status(|status| status.is_log_stalled).await;
     }

@@ -205,7 +205,7 @@ fn an_input_on_a_copy_of_an_empty_disk_does_not_replace_a_later_one() {
     simulation.run_until(26.0);
     acknowledge_input(&mut simulation, device, 5.0);
     simulation.run_until(58.5);
-    assert_conflict(&mut simulation, device, 3.0, 5.0);
+    assert_final_total(&mut simulation, device, 11.0);
 }
 
 /// The disk with the input 3 is swapped for the first one, which acknowledges 5, and is then put back.
@@ -223,7 +223,7 @@ fn an_input_on_a_disk_that_was_swapped_out_does_not_replace_a_later_one() {
     simulation.run_until(26.0);
     acknowledge_input(&mut simulation, device, 5.0);
     simulation.run_until(58.5);
-    assert_conflict(&mut simulation, device, 3.0, 5.0);
+    assert_final_total(&mut simulation, device, 11.0);
 }
 
 /// One disk is confirmed, and stores 5 in isolation. Another stores 3 in isolation, earlier or later, and a further boot
@@ -268,7 +268,7 @@ fn no_clock_lets_an_input_on_a_swapped_disk_replace_an_acknowledged_one() {
     simulation.run_until(26.0);
     acknowledge_input(&mut simulation, device, 5.0);
     simulation.run_until(58.5);
-    assert_conflict(&mut simulation, device, 3.0, 5.0);
+    assert_final_total(&mut simulation, device, 11.0);
 }
 
 /// The site's reply to the first record precedes the submission, and no round is decided before the restart.
