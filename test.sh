@@ -15,6 +15,11 @@ elif [ $# -gt 0 ]; then
 fi
 
 python/check.sh
+# The audit and the browser test mostly wait, so they run at once.
+cargo build --locked --package nexmoor
+(cd audit && exec ../target/python/bin/python -m nexmoor_audit --short --phase valves --devices 12 --binary ../target/debug/nexmoor) &
+audit_process=$!
+trap 'kill "$audit_process"' EXIT
 if command -v "${CHROMIUM:-chromium}" >/dev/null && command -v npm >/dev/null; then
   crates/nexmoor-dashboard/browser-test/run.sh
 elif [ -n "${CI:-}" ]; then
@@ -23,6 +28,8 @@ elif [ -n "${CI:-}" ]; then
 else
   echo "skipping the browser test: chromium or npm is not installed" >&2
 fi
+trap - EXIT
+wait "$audit_process"
 # nextest runs all test binaries at once, which takes half the time.
 if command -v cargo-nextest >/dev/null; then
   cargo nextest run --locked --workspace --no-fail-fast --status-level slow
@@ -30,4 +37,3 @@ if command -v cargo-nextest >/dev/null; then
 else
   cargo test --locked --workspace
 fi
-(cd audit && ../target/python/bin/python -m nexmoor_audit --short --phase valves --devices 12 --binary ../target/debug/nexmoor)

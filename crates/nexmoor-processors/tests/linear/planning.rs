@@ -18,8 +18,16 @@ fn auto_chooses_direct_where_jacobi_is_slow_or_may_diverge() {
 }
 
 #[test]
+fn auto_settles_a_time_step_whose_heads_are_near_zero() {
+    for (side, method) in [(8, "direct"), (20, "jacobi"), (32, "block_jacobi")] {
+        let problem = Problem::new(Matrix::build_diffusion(side, 40.0, || 3.0), "auto");
+        assert_settles(Problem { period: std::time::Duration::from_secs(900), ..problem }, method);
+    }
+}
+
+#[test]
 fn auto_chooses_jacobi_for_a_time_step_of_a_transient_aquifer() {
-    for (side, method) in [(8, "jacobi"), (32, "block_jacobi")] {
+    for (side, method) in [(8, "jacobi"), (20, "jacobi"), (32, "block_jacobi")] {
         let (matrix, constant) =
             (Matrix::build_diffusion(side, 40.0, || 3.0), vec![40.0 * 50.0; side * side]);
         let problem = Problem { matrix, constant, ..Problem::build_aquifer(side, "auto") };

@@ -7,7 +7,6 @@ use nexmoor_core::Round;
 use super::index::HistoryIndex;
 use super::model::Model;
 use super::{Rule, Violation};
-use crate::fault::FaultKind;
 use crate::history::AnswerEvent;
 
 /// Returns what differs between the results of two answers.
@@ -31,10 +30,7 @@ fn check_shared_bits(model: &Model, history: &HistoryIndex) -> impl Iterator<Ite
         let value =
             answer.value.as_ref().map(|values| Vec::from_iter(values.iter().map(|value| value.to_bits())));
         let hash = answer.result_hash.map(|hash| vec![hash.into()]);
-        // A device that was corrupt may not know which input of its own has counted.
-        let was_corrupt = model.has_fault(answer.node, FaultKind::is_corrupt_firmware, 0.0, answer.time_s);
         let owner = Some(answer.node).filter(|_| answer.stage_index > 0);
-        let value = value.filter(|_| owner.is_none() || !was_corrupt);
         for (subject, owner, bits) in [("value", owner, value), ("result_hash", None, hash)] {
             let Some(bits) = bits else { continue };
             let key = (answer.round, answer.stage_index, subject, owner);

@@ -67,62 +67,16 @@ fn assert_outcome(scenario: &Scenario, history: &[HistoryEvent], seed: u64) {
     assert_outcome_within(scenario, history, seed, MAX_SENT_KB);
 }
 
-fn assert_outcome_within(
-    scenario: &Scenario,
-    history: &[HistoryEvent],
-    seed: u64,
-    max_sent_kb: f64,
-) -> Report {
+fn assert_outcome_within(scenario: &Scenario, history: &[HistoryEvent], seed: u64, max_sent_kb: f64) {
     let report = check_run(scenario, history);
     let context = format!("replay with NEXMOOR_TEST_SEEDS={seed}..{}\n{report}", seed + 1);
     assert!(report.is_passed(), "{context}");
     assert_recovery(scenario, history, (&report, &context), max_sent_kb);
-    report
 }
 
 /// Returns 16 runs of `scenario`, which differ in their random events.
 fn list_runs(scenario: &Scenario, seed: u64) -> impl Iterator<Item = Vec<HistoryEvent>> {
     (0..16).map(move |run_index| run_scenario(scenario, seed + 1000 * run_index))
-}
-
-/// As [`assert_outcome`], for a fault that exceeds the traffic limit in up to half of its runs, which is a known issue.
-/// Repeats the run until two have met the limit. Every run must meet it after the repair, stay below twice the limit
-/// before, and pass `assert_history`. See `journal/decisions/marginal-tests.md`.
-fn assert_outcomes_with_variable_traffic(
-    scenario: &Scenario,
-    seed: u64,
-    assert_history: impl Fn(&[HistoryEvent]),
-) {
-    let mut runs_within_limit = list_runs(scenario, seed).filter(|history| {
-        assert_history(history);
-        let report = assert_outcome_within(scenario, history, seed, 2.0 * MAX_SENT_KB);
-        let is_within_limit = |cycle: usize| report.cycles[cycle].sent_max_kb.unwrap() < MAX_SENT_KB;
-        assert!(((REPAIR_S / CYCLE_DURATION_S) as usize..CYCLE_COUNT).all(is_within_limit), "{report}");
-        (0..CYCLE_COUNT).all(is_within_limit)
-    });
-    assert!(runs_within_limit.nth(1).is_some(), "seed {seed}: nearly every run exceeds {MAX_SENT_KB} kB");
-}
-
-/// As [`assert_outcome`], in most runs, for a fault whose rounds take most of a cycle, which is a known issue.
-/// Repeats the run until three more have passed than failed. Every run must have right answers, stay below twice the
-/// traffic limit, and miss no cycle after the repair.
-fn assert_median_outcome(scenario: &Scenario, seed: u64) {
-    let mut net_pass_count = 0;
-    for history in list_runs(scenario, seed) {
-        let report = check_run(scenario, &history);
-        let context = format!("seed {seed}: {report}");
-        assert!(
-            report.violations.is_empty() && report.missed_cycles.iter().all(|cycle| *cycle < 2),
-            "{context}"
-        );
-        assert_recovery(scenario, &history, (&report, &context), 2.0 * MAX_SENT_KB);
-        let is_within_limit = report.cycles.iter().all(|cycle| cycle.sent_max_kb.unwrap() < MAX_SENT_KB);
-        net_pass_count += if report.is_passed() && is_within_limit { 1 } else { -1 };
-        if net_pass_count == 3 {
-            return;
-        }
-    }
-    panic!("seed {seed}: about half of the runs or more miss a cycle or exceed {MAX_SENT_KB} kB");
 }
 
 /// Asserts the acknowledgments, the readmission and the last cycle, and then the traffic.
@@ -180,12 +134,11 @@ fn assert_mode(seeds: Range<u64>, is_excluded: bool, create: impl Fn(u64) -> (Sc
 /// An item flood exceeds the traffic limit, and may cost the cycles before the repair, but no right answer.
 fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: bool) {
     let create = |seed| create_scenario_with("jacobi", &mode, placement, seed);
-    if matches!(mode, HugeRound) {
-        return get_seeds(1..2)
-            .for_each(|seed| assert_outcomes_with_variable_traffic(&create(seed).0, seed, |_| {}));
-    }
     if mode == (Replay { age_s: 1.0 }) {
-        return get_seeds(1..2).for_each(|seed| assert_median_outcome(&create(seed).0, seed));
+        // The strict traffic limit is in `known_issue_devices_that_send_late_exceed_the_traffic_limit_of_jacobi_in_some_runs`.
+        return get_seeds(1..2).map(|seed| (create(seed).0, seed)).for_each(|(scenario, seed)| {
+            assert_outcome_within(&scenario, &run_scenario(&scenario, seed), seed, 2.0 * MAX_SENT_KB)
+        });
     }
     if !matches!(mode, ItemFlood { .. }) {
         return assert_mode(1..2, is_excluded, create);
@@ -263,6 +216,15 @@ fn known_issue_a_device_that_turns_corrupt_during_per_device_jacobi_delays_the_c
     }
 }
 
+#[test]
+#[ignore = "takes minutes"]
+#[should_panic(expected = "Some(Traffic(")]
+fn known_issue_devices_that_send_late_exceed_the_traffic_limit_of_jacobi_in_some_runs() {
+    assert_mode(1..25, false, |seed| {
+        create_scenario_with("jacobi", &Replay { age_s: 1.0 }, Placement::Central, seed)
+    });
+}
+
 /// See `journal/decisions/marginal-tests.md`.
 #[test]
 #[should_panic(expected = "the first cycle is late")]
@@ -336,13 +298,10 @@ fn start_floods_cost_only_the_rounds_that_the_default_policy_grants() {
         let rounds_per_device = f64::from(scenario.deployment.workflow.policy.rounds_per_device);
         let device_round_count = ((rounds_per_device + 1.0) * CYCLE_DURATION_S / 300.0) as usize - 1;
         let granted_count = 1 + nodes.len() * device_round_count;
-        assert_outcomes_with_variable_traffic(&scenario, seed, |history| {
-            let round_counts = Vec::from_iter((0..CYCLE_COUNT).map(|cycle| count_rounds(history, cycle)));
-            assert!(
-                round_counts.iter().all(|count| *count <= granted_count),
-                "seed {seed}: {round_counts:?}"
-            );
-        });
+        let history = run_scenario(&scenario, seed);
+        let round_counts = Vec::from_iter((0..CYCLE_COUNT).map(|cycle| count_rounds(&history, cycle)));
+        assert!(round_counts.iter().all(|count| *count <= granted_count), "seed {seed}: {round_counts:?}");
+        assert_outcome(&scenario, &history, seed);
     }
 }
 

@@ -12,7 +12,7 @@ const DEVICE_COUNT: u32 = 150;
 const RECOVERY_DEADLINE: Duration = Duration::from_secs(30);
 
 #[tokio::test]
-async fn a_mesh_of_150_agents_without_mac_retries_settles_within_30_s() {
+async fn a_mesh_of_150_agents_settles_within_30_s() {
     let directory = TestDirectory::new();
     directory.run_checked(&format!("generate calm --nodes {DEVICE_COUNT} --out district"), 0, "");
     // A random loopback address keeps parallel tests from taking a port while its agent is down.
@@ -23,8 +23,7 @@ async fn a_mesh_of_150_agents_without_mac_retries_settles_within_30_s() {
     let rows = nodes.lines().zip(["address".into()].into_iter().chain(addresses));
     std::fs::write(path, rows.map(|(row, address)| format!("{row},{address}\n")).collect::<String>())
         .unwrap();
-    // Loopback has no MAC retries. The longer timeouts of the profile `wisun` are a known issue.
-    directory.run_checked("plan district --out plan --set radio_profile=wisun_fsk_150", 0, "Wrote plan");
+    directory.run_checked("plan district --out plan", 0, "Wrote plan");
     let start_agents = || -> Vec<TestAgent> {
         (0..DEVICE_COUNT).map(|name| directory.start_device(&format!("plan/devices/{name}"))).collect()
     };

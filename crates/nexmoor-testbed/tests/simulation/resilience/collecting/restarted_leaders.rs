@@ -26,9 +26,13 @@ const NODE_COUNT: u32 = 40;
 
 /// Returns a settled mesh whose latest round is not the binding one, and a device in no committee. It has the timeouts of
 /// the default radio, under which a round timeout nears the deadline, and no collisions.
-fn start_scenario(mut scenario: Scenario) -> (Simulation, NodeId) {
+fn start_scenario(scenario: Scenario) -> (Simulation, NodeId) {
+    start_seeded_scenario(scenario, 1)
+}
+
+fn start_seeded_scenario(mut scenario: Scenario, seed: u64) -> (Simulation, NodeId) {
     scenario.deployment.radio.medium = Medium::Hopping;
-    let options = SimulationOptions { traces_timers: true, ..SimulationOptions::new(1) };
+    let options = SimulationOptions { traces_timers: true, ..SimulationOptions::new(seed) };
     let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(1)).unwrap();
     let mut simulation = Simulation::with_channel(&scenario, plan, options, None).unwrap();
     simulation.run_until(30.0);
@@ -108,7 +112,17 @@ fn a_record_of_an_earlier_boot_does_not_delay_an_emptied_device() {
 /// The collecting leader closes no batch while the round is proposed, so the proposer's boot starts none.
 #[test]
 fn a_restarted_proposer_resumes_its_endorsed_round() {
-    let (mut simulation, client) = start_mesh();
+    crate::support::get_seeds(1..2).for_each(check_restarted_proposer);
+}
+
+#[test]
+#[should_panic(expected = "the condition held after")]
+fn known_issue_a_restarted_proposer_resumes_late_in_some_runs() {
+    (2..100).for_each(check_restarted_proposer);
+}
+
+fn check_restarted_proposer(seed: u64) {
+    let (mut simulation, client) = start_seeded_scenario(create_dense_ring(NODE_COUNT), seed);
     let (proposers, members) = (list_proposers(&simulation), list_site_members(&simulation, 0));
     assert!(proposers[0] == members[0] && proposers[1] != members[1]);
     inject_fault(&mut simulation, FaultKind::Crash, &proposers[..1], PERIOD_S);

@@ -11,6 +11,7 @@ use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 use super::super::{SHARE, has_binding_answers};
 use super::create_dense_ring;
 use crate::schedules::{drop_items, isolate_nodes};
+use crate::support::get_seeds;
 
 const NODE_COUNT: u32 = 30;
 const PERIOD_S: f64 = 45.0;
@@ -81,9 +82,9 @@ fn the_next_roll_call_polls_the_devices_that_only_the_previous_one_has_heard() {
 
 #[test]
 fn a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent() {
-    for has_collisions in [false, true] {
-        let stale = find_stale_nodes(create_simulation(has_collisions, 1), 0, (12.0, 4.0), false);
-        assert_eq!(stale, Some(Vec::new()), "has_collisions {has_collisions}");
+    for (has_collisions, seed) in get_seeds(1..7).flat_map(|seed| [(false, seed), (true, seed)]) {
+        let stale = find_stale_nodes(create_simulation(has_collisions, seed), 0, (12.0, 4.0), false);
+        assert_eq!(stale, Some(Vec::new()), "has_collisions {has_collisions}, seed {seed}");
     }
 }
 
@@ -91,10 +92,26 @@ fn a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent() 
 /// the full poll.
 #[test]
 fn no_region_is_counted_on_a_batch_from_before_the_end_of_the_window() {
+    get_seeds(1..2).for_each(check_healed_partitions);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+#[should_panic(expected = "the cycle has no binding round under collisions")]
+fn known_issue_a_partition_that_heals_in_the_window_costs_a_short_cycle_in_some_runs() {
+    (2..50).for_each(check_healed_partitions);
+}
+
+fn check_healed_partitions(seed: u64) {
     let cases = [(10, 12.0, true), (25, 11.0, true), (5, 11.0, true), (15, 11.0, true), (5, 13.5, false)];
     for (first_node, heal_s, has_suspension) in cases {
         let [ideal, colliding] = [false, true].map(|has_collisions| {
-            find_stale_nodes(create_simulation(has_collisions, 1), first_node, (heal_s, 17.0), has_suspension)
+            find_stale_nodes(
+                create_simulation(has_collisions, seed),
+                first_node,
+                (heal_s, 17.0),
+                has_suspension,
+            )
         });
         assert_eq!(ideal, Some(Vec::new()), "from device {first_node}, healed at {heal_s} s");
         let stale = colliding.expect("the cycle has no binding round under collisions");

@@ -1,0 +1,41 @@
+# Which eased checks are strict again?
+
+A review of the history found tests that had been pinned to another radio, repeated until they passed, or kept on a passing seed. I ran each in its strict form, on 12 seeds where it takes one. A check that holds is an ordinary test again. One that fails on some seeds has a strict twin that is expected to fail, and that runs seeds until one does.
+
+| row | check | strict result | now |
+| --- | --- | --- | --- |
+| K109 | 150 real agents recover from a power failure, with the default radio profile | 7.7 s, where it had taken 51 s | strict again |
+| K113 | `start_flood` and `huge_round` keep the traffic limit | 12 of 12 seeds, and 16 of 16 | strict again, and both helpers that repeated a run are deleted |
+| K113 | a short replay under `jacobi` | no missed cycle, but 2 of 12 exceed 400 kB | one run within twice the limit, and an expected failure |
+| K114 | every cycle of the masts within 30 s | fails | already an expected failure |
+| K115 | COLA's latest answer settles after restarts | passes | was restored earlier |
+| K116 | `auto` on 400 rows, and on heads near 0 | All settle. `auto` takes other methods than when the cases were dropped: `jacobi` at 400 rows, and `direct` for 64 heads near 0. | both cases are back, with those methods |
+| K117 | a reading during a partition | 12 of 12, where 11 of 32 had passed | runs 6 seeds |
+| K117 | a partition that heals in the window of a 45 s cycle | 2 of 12 have no binding round | an expected failure |
+| K118 | the restarted proposer | 1 of 12 opens its view 0.6 s late | an expected failure |
+| K119 | stalls 0.4 s apart | 24 of 24 | was restored earlier |
+| K120 | equal bits at a device that was corrupt | holds since the entry tags have 32 bits | strict again |
+| K122 | `simulate` on a workflow with state | It printed `violations: 0`. | It says that it has not checked the values. The operator histories check such workflows. |
+| K123 | the fault search on the default radio | 38 of 300 seeds were late, and none broke a safety rule | `search --wisun`, and an expected failure |
+| K124 | claims and bills in the audit of CI | passes | CI runs the phase `valves` |
+
+Two easings stay, since the strict form asserted something false. A late binding answer does follow a later round's answer, and it replaces none (K120). An agent on an empty disk cannot tell a new mesh from one that it has not heard, and `not_started` names both remedies (K121).
+
+I did not extend the simulator's checker to state. It would have to repeat the rules for deferred and skipped cycles, which the operator histories' solver already has.
+
+## Tests of commit f040e541 that are gone
+
+I compared each with its successor, and had written none of those.
+
+| test | successor |
+| --- | --- |
+| `a_later_total_recovers_the_volume_of_a_report_whose_replicas_were_wiped`, `any_subset_of_the_reports_bills_the_largest_total` | Reports have no totals any more, and a recorder fetches the device's own history: `a_restarted_device_has_each_delivery_of_35_days_in_a_bounded_history` and `any_subset_of_overlapping_reports_bills_each_of_its_deliveries_once`. |
+| `the_last_report_of_a_boot_never_expires_and_is_rewritten_before_the_log_drops_it` | That rule was a bug, since old boots evicted new reports: `a_full_replica_drops_its_oldest_reports_whatever_their_boots`. |
+| `too_many_unreplicated_boots_refuse_a_report_instead_of_dropping_one` | `too_many_entries_without_a_second_copy_refuse_a_report_instead_of_dropping_one` |
+| `outage_water_of_a_boot_in_1970_is_dated_to_the_last_cycle_on_its_disk` | the same name with `_and_then_to_its_true_one` |
+| `a_respelled_group_needs_a_parameter_name`, `an_added_cap_replaces_no_cap_of_a_later_stage` | The [one comparison of two manifests](plan-descent.md) has replaced that check, and has its own tests. |
+| `a_short_tag_takes_12_bits_and_a_long_one_48_more` | the same with 32 bits |
+| `an_epoch_without_any_loss_makes_the_values_unknown_until_they_are_signed` | That was a bug: `an_epoch_without_any_loss_keeps_the_values`, and a test with a lost member. |
+| `bad_blocks_after_a_failed_second_copy_never_give_the_previous_state` | `a_write_succeeds_only_if_it_survives_the_loss_of_either_slot` |
+| `only_an_urgent_record_closes_a_batch_in_the_window` | The window now has an early batch: `the_early_batch_takes_the_records_so_far_and_the_last_batch_the_rest`. |
+| two expected failures, on frequent stalls and on `huge_round` | Both are ordinary tests. |
