@@ -15,6 +15,8 @@ We repeated that load in the simulator, with random orders and intervals and win
 | A record was marked as unsolicited only if its input was from after the window, since that input's time gave its cycle. A boot's record with an older input therefore answered the next cycle's poll. | Every record that is signed between two windows without a poll names its cycle, in seven spare bits. | `the_record_of_a_boot_before_the_cycle_makes_no_device_present` |
 | A restarted collecting leader trusted the storing leader's list of heard devices, although its earlier boot may have confirmed a later record. That also lost the second reading of a window. | In the cycle of its start, it polls every device that it has not heard itself. | `a_further_reading_counts_although_its_collecting_leader_restarts_after_the_receipt` |
 
+With two readings in a window, the same search then found [a third cause](decision_during_poll_loses_batch.md).
+
 **Wrong turn.** The first form of the mark compared the monotonic time with the window's end. That instant lies before the start of a restarted agent, and was clamped to it, so exactly the boots stayed unmarked. The search passed anyway, because of the second fix; only the scripted test failed.
 
 **A lead that did not repeat.** A tester saw 20 devices miss the binding round when they returned at the start of its window. In 80 simulated runs, 19 of 60 devices returned from a crash or a partition within 4 s of that start, and every reading of the window counted.

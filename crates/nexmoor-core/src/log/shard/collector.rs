@@ -44,6 +44,7 @@ pub(super) struct Context<'a> {
     pub field_count: usize,
     /// When the current input window began, if it has not ended.
     pub window_start: Option<Instant>,
+    pub cycle_start: Instant,
     pub signing_period: SigningPeriod,
     /// Without replicas, only a record that names the poll's round answers it.
     pub has_replicas: bool,
@@ -134,6 +135,18 @@ struct Passed {
     first_time: Instant,
     /// Whether its device has repeated it since.
     is_repeated: bool,
+    /// When the latest batch has closed that holds a final record of this device with another input.
+    superseded_time: Option<Instant>,
+}
+
+impl Passed {
+    /// Returns the `superseded_time` of `record`, which is this one or a later one of its device.
+    fn find_superseded_time(&self, record: &Record) -> Option<Instant> {
+        let held = &self.signed.content;
+        (!held.is_provisional && held.input != record.input)
+            .then_some(self.close_time)
+            .or(self.superseded_time)
+    }
 }
 
 pub(super) struct ShardCollector {
@@ -358,17 +371,21 @@ impl ShardCollector {
     ) -> Option<ChunkId> {
         let ShardPoll { round, cycle, held, optional, reference: reference_id, .. } = request;
         let is_repetition = self.poll.as_ref().is_some_and(|poll| poll.id == id);
+        // A round can be decided during the poll of a window, and the next round's poll then needs the same batches.
+        let is_same_cycle = self.poll.as_ref().is_some_and(|poll| poll.cycle == *cycle);
         self.resolve_batches(|polled_round, batch| {
             // The storing member repeats its poll only while it lacks an answer, which may be a batch without records.
             let is_held = batch.records.iter().all(|record| held.contains(record.node))
                 && !(is_repetition && batch.header.waived.is_some());
-            Some(polled_round < *round || is_held).filter(|_| author != context.node || polled_round < *round)
+            Some((polled_round < *round && !is_same_cycle) || is_held)
+                .filter(|_| author != context.node || polled_round < *round)
         });
         if is_repetition {
             return None;
         }
         self.drop_stream(context);
         self.batch_budget = TokenBucket::default();
+        self.repeat_further_readings(context);
         let answers = |record: &Record| answers_poll(context, record, *round);
         let unconfirmed = self.unconfirmed.iter().flat_map(|unconfirmed| &unconfirmed.draft.batch.records);
         let on_way = BTreeSet::from_iter(unconfirmed.map(|record| record.node));
@@ -425,6 +442,23 @@ impl ShardCollector {
         lacking_reference
     }
 
+    /// Returns whether the storing leader may take an earlier input of this cycle for the answer of the device of `record`.
+    fn is_further_reading(&self, context: &Context<'_>, record: &Record) -> bool {
+        let time = self.passed.get(&record.node).and_then(|passed| passed.find_superseded_time(record));
+        time.is_some_and(|time| time >= context.cycle_start)
+    }
+
+    /// Puts the further readings of the unconfirmed batches into the next one too. No poll waits for them, so the batch that
+    /// ends it must not overtake them.
+    fn repeat_further_readings(&mut self, context: &Context<'_>) {
+        let unconfirmed = self.unconfirmed.iter().flat_map(|held| &held.draft.batch.records);
+        let further = unconfirmed.filter(|record| self.is_further_reading(context, record));
+        let further = further.filter_map(|record| Some(self.passed.get(&record.node)?.signed.clone()));
+        for signed in Vec::from_iter(further) {
+            self.insert_record(context, &signed, Urgency::Reading);
+        }
+    }
+
     /// Drops each unrepeated batch for which `has_arrived` returns true, and has those repeated for which it returns false.
     fn resolve_batches(&mut self, has_arrived: impl Fn(Round, &ShardBatch) -> Option<bool>) {
         self.unconfirmed.retain_mut(|held| {
@@ -435,7 +469,11 @@ impl ShardCollector {
     }
 
     /// Takes the outcome of `round`, which confirms the batches of its poll unless it lists one of their devices as `absent`.
-    pub fn handle_outcome(&mut self, round: Round, absent: &NodeSet) {
+    /// Its inputs were fixed after the window of `ended_cycle`, so it is not the round of a later window's poll.
+    pub fn handle_outcome(&mut self, round: Round, ended_cycle: Option<u64>, absent: &NodeSet) {
+        if self.poll.as_ref().is_some_and(|poll| poll.cycle > ended_cycle) {
+            return;
+        }
         self.resolve_batches(|polled_round, batch| {
             let is_counted = |record: &Record| record.is_provisional || !absent.contains(record.node);
             (polled_round <= round).then(|| batch.records.iter().all(is_counted))
@@ -474,14 +512,16 @@ impl ShardCollector {
             .take_records(|pooled| versions.get(&pooled.record.node) == Some(&pooled.record.record_version))
         {
             let VerifiedRecord::Signed(signed) = record else { continue };
-            let earlier = self
-                .passed
-                .get(&signed.content.node)
+            let earlier = self.passed.get(&signed.content.node);
+            let superseded_time = earlier.and_then(|passed| passed.find_superseded_time(&signed.content));
+            let earlier = earlier
                 .filter(|passed| passed.signed.content.record_version == signed.content.record_version);
             let (first_time, is_repeated) =
                 earlier.map_or((close_time, false), |passed| (passed.first_time, passed.is_repeated));
-            self.passed
-                .insert(signed.content.node, Passed { signed, close_time, poll, first_time, is_repeated });
+            self.passed.insert(
+                signed.content.node,
+                Passed { signed, close_time, poll, first_time, is_repeated, superseded_time },
+            );
         }
         self.predicted.add_batch(mesh, chunk.batch.records.clone());
         let (packed, polled_round) = (chunk.pack_batch(mesh, &draft.reference), draft.polled_round);
@@ -615,7 +655,10 @@ impl ShardCollector {
         let polled_round = self.get_open_poll().filter(|poll| {
             poll.author != context.node
                 && poll.times.has_window()
-                && batch.records.iter().all(|record| is_first_answer(poll, record))
+                && batch
+                    .records
+                    .iter()
+                    .all(|record| is_first_answer(poll, record) && !self.is_further_reading(context, record))
         });
         let polled_round = polled_round.map(|poll| poll.round);
         let draft =

@@ -14,6 +14,7 @@ use self::pending::BatchTimes;
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
 use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, is_degraded, polls_provisional};
+use super::rank::find_ended_cycle;
 use super::references::{Reference, count_input_fields};
 use super::region::has_window_reading;
 use super::time_checks::SigningPeriod;
@@ -121,6 +122,7 @@ impl ShardMember {
             nodes: mesh.get_zone_nodes(self.shard),
             field_count: count_input_fields(mesh),
             window_start: position.is_in_window.then(|| environment.get_cycle_start()),
+            cycle_start: environment.get_cycle_start(),
             signing_period: SigningPeriod::new(environment),
             has_replicas: mesh.get_policy().input_replicas > 0,
             is_degraded: self.is_degraded,
@@ -452,9 +454,11 @@ impl ShardMember {
             self.shown_round = (latest.map(|(round, _)| round), runtime.environment.now);
             self.is_degraded =
                 latest.is_some_and(|(_, header)| is_degraded(&runtime.environment.mesh, header));
-            latest
-                .into_iter()
-                .for_each(|(round, header)| self.collector.handle_outcome(round, &header.membership.absent));
+            if let Some((round, header)) = latest {
+                let cycle =
+                    find_ended_cycle(&runtime.environment.mesh, Duration::from_secs(header.inputs_fixed_s));
+                self.collector.handle_outcome(round, cycle, &header.membership.absent);
+            }
         }
         self.start_scheduled_poll(runtime, latest);
         self.announce_takeover(runtime);

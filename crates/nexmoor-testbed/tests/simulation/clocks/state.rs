@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nexmoor_core::manifest::{Setting, SparseMatrix};
-use nexmoor_core::wire::Item;
+use nexmoor_core::wire::{Abridged, AbridgedContent, Item, RequestBody};
 use nexmoor_core::{Answer, NodeId, Reason};
 use nexmoor_plan::{Deployment, NewEpoch, StageBuilder, WorkflowBuilder};
 use nexmoor_testbed::fault::FaultKind;
@@ -359,6 +359,27 @@ fn known_issue_cycles_that_repeat_after_a_backward_step_have_no_binding_round() 
     run.run_cycles(4);
     run.step_all_clocks(-3.0 * PERIOD_S);
     assert_ne!(run.run_cycles(2)[0], Some(Reason::NoRound), "no binding round in a repeated cycle");
+}
+
+/// The council has prepared the round within its cycle, so it has to commit it. No valve can claim that water, and the
+/// heads and the balance still follow it.
+#[test]
+#[should_panic(expected = "before 180 s: expected")]
+fn known_issue_the_state_counts_a_round_that_is_committed_after_its_cycle() {
+    let mut run = Run::new(&build_district("never", 0.0));
+    run.run_cycles(1);
+    crate::schedules::drop_items(&mut run.simulation, |item| {
+        let (Item::Request(signed)
+        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. })) = item
+        else {
+            return false;
+        };
+        matches!(signed.content.body, RequestBody::Commit(_))
+    });
+    assert_eq!(run.run_cycles(1)[0], Some(Reason::NoRound));
+    run.simulation.run_until(2.0 * PERIOD_S);
+    crate::schedules::clear_edits(&mut run.simulation);
+    run.run_cycles(1);
 }
 
 #[test]

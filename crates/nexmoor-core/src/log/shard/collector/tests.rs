@@ -75,6 +75,7 @@ impl Fixture {
             },
             receipt_interval: Duration::from_secs(2),
             admission_time: Instant(0),
+            cycle_start: self.window_start,
             signing_period: SigningPeriod { cycle: 0, times_s: 0..=time_s },
             shown_round: match time_s {
                 ..90 => (Some(Round(7)), Instant(0)),
@@ -91,16 +92,14 @@ impl Fixture {
     }
 
     fn start_poll(&mut self, time_s: u64, serial: u8, held: &[u32]) {
+        self.start_round_poll(time_s, Round(9), serial, held);
+    }
+
+    fn start_round_poll(&mut self, time_s: u64, round: Round, serial: u8, held: &[u32]) {
         let (held, optional) =
             (held.iter().copied().map(NodeId).collect(), [NodeId(3)].into_iter().collect());
-        let request = ShardPoll {
-            round: Round(9),
-            shard: ZoneId::ROOT,
-            cycle: Some(0),
-            held,
-            optional,
-            reference: None,
-        };
+        let request =
+            ShardPoll { round, shard: ZoneId::ROOT, cycle: Some(0), held, optional, reference: None };
         let key = (Digest([serial; 20]), NODES[4]);
         self.run_step(time_s, |collector, context| _ = collector.handle_poll(context, key, &request, TIMES));
     }
@@ -289,7 +288,7 @@ fn a_changed_site_gives_up_its_unconfirmed_batches() {
     let mut fixture = Fixture::new();
     fixture.send_records(5, 0..3);
     fixture.poll_batch(20);
-    fixture.collector.handle_outcome(Round(9), &[NodeId(0)].into_iter().collect());
+    fixture.collector.handle_outcome(Round(9), Some(0), &[NodeId(0)].into_iter().collect());
     fixture.send_records(21, 3..4);
     assert_eq!([false, true].map(|has_changed| fixture.collector.take_records(has_changed).len()), [1, 3]);
 }
@@ -324,10 +323,35 @@ fn a_batch_that_answers_a_poll_is_repeated_only_if_a_repetition_of_that_poll_lac
 #[test]
 fn an_outcome_confirms_the_batches_of_its_poll_whose_devices_are_present() {
     let (mut fixture, absent) = (send_polled_batches(), [NodeId(2)].into_iter().collect());
-    fixture.collector.handle_outcome(Round(8), &absent);
+    fixture.collector.handle_outcome(Round(8), Some(0), &absent);
     assert_eq!(list_repetitions(&fixture), [(0, false), (2, false)]);
-    fixture.collector.handle_outcome(Round(9), &absent);
+    fixture.collector.handle_outcome(Round(9), Some(0), &absent);
     assert_eq!(list_repetitions(&fixture), [(2, true)]);
+}
+
+#[test]
+fn a_round_that_is_decided_during_the_poll_confirms_none_of_its_batches() {
+    let mut fixture = send_polled_batches();
+    fixture.collector.handle_outcome(Round(9), None, &NodeSet::default());
+    assert_eq!(list_repetitions(&fixture), [(0, false), (2, false)]);
+    fixture.start_round_poll(21, Round(10), 2, &[2, 4]);
+    assert_eq!(list_repetitions(&fixture), [(0, true)]);
+}
+
+#[test]
+fn the_batch_that_ends_a_new_poll_holds_each_unconfirmed_further_reading() {
+    // The first reading has left before the first poll, and the further one in that poll's early batch.
+    let mut fixture = Fixture { collector: ShardCollector::new(ZoneId::ROOT), ..Fixture::new() };
+    fixture.send_record(1, Record { trigger: RoundTrigger::Urgent, ..create_record(1, 1) });
+    assert_eq!(fixture.poll_batch(3), Some(([1].into(), None)));
+    fixture.confirm_batches();
+    fixture.start_poll(4, 1, &[1, 4]);
+    fixture.collector.poll.iter_mut().for_each(|poll| poll.times.early_time = Instant(12 * SECOND_US));
+    fixture.send_record(5, create_record(1, 2));
+    assert_eq!(fixture.poll_batch(12), Some(([1].into(), None)));
+    assert_eq!(list_repetitions(&fixture), [(1, true)]);
+    fixture.start_round_poll(13, Round(10), 2, &[0, 1, 2, 4]);
+    assert_eq!(fixture.poll_batch(20), Some(([1].into(), Some([3].into()))));
 }
 
 #[test]
