@@ -86,6 +86,9 @@ pub(crate) struct Neighbor {
     inbound_budget: ItemBudget,
     /// Until when it counts as failed for exceeding `inbound_budget`.
     pub flood_end: Option<Instant>,
+    /// During the test that ends its penalty: whether it has sent the first copy of a rate-limited item. An honest device sends
+    /// only repetitions over a failed link.
+    is_still_flooding: Option<bool>,
     /// Whether `inbound_budget` may count items of an earlier session. A restart refills only the sender's own budget.
     has_earlier_items: bool,
     /// When the latest message that no honest device sends stops counting.
@@ -147,6 +150,25 @@ impl Neighbor {
                 self.next_challenge = Some(environment.now + remaining + jitter);
             }
             environment.request_pass();
+        }
+    }
+
+    /// Tests it at the start of the cycle in which its penalty ends, and extends `flood_end` to the end of that cycle if the flood
+    /// lasts. A flooder that is shut out sends little by itself, so only the replies to a challenge show that.
+    fn poll_flood_check(&mut self, environment: &mut Environment) {
+        let (now, position) = (environment.now, environment.get_cycle_position());
+        if self.flood_end.is_none_or(|end| now < end) {
+            return;
+        }
+        match self.is_still_flooding.take() {
+            None => {
+                // A repaired device is back in time for that cycle's binding round.
+                self.flood_end = Some(now + environment.timing.get_local_timeout().min(position.window / 2));
+                self.is_still_flooding = Some(false);
+                self.requested_challenge.get_or_insert(now);
+            }
+            Some(true) => self.flood_end = Some(now + position.period.saturating_sub(position.elapsed)),
+            Some(false) => {}
         }
     }
 
@@ -345,9 +367,10 @@ impl Neighbors {
     }
 
     /// Counts a rate-limited item that the neighbor at `index` has originated. A flood fails its link for the
-    /// rest of the cycle. An excess that spans a new session fails it only until the budget has refilled.
-    pub fn apply_rate_limit(&mut self, environment: &mut Environment, index: usize) {
+    /// rest of the cycle, and for each further one while it lasts. An excess that spans a new session fails it only until the budget has refilled.
+    pub fn apply_rate_limit(&mut self, environment: &mut Environment, index: usize, is_repetition: bool) {
         let (neighbor, now) = (&mut self.0[index], environment.now);
+        neighbor.is_still_flooding.iter_mut().for_each(|is_flooding| *is_flooding |= !is_repetition);
         neighbor.has_earlier_items &=
             neighbor.inbound_budget.refill_end > now || neighbor.flood_end.is_some();
         if !neighbor.inbound_budget.take_token(environment, 2 * BURST_ITEM_COUNT)
@@ -355,6 +378,7 @@ impl Neighbors {
         {
             let position = environment.get_cycle_position();
             neighbor.flood_end = Some(now + position.period.saturating_sub(position.elapsed));
+            neighbor.is_still_flooding = None;
             environment.request_pass();
         }
     }
@@ -489,6 +513,7 @@ impl Neighbors {
     pub fn poll_challenges(&mut self, environment: &mut Environment) -> Vec<usize> {
         let mut due = Vec::new();
         for (index, neighbor) in self.0.iter_mut().enumerate() {
+            neighbor.poll_flood_check(environment);
             let refill_end = neighbor.has_earlier_items.then_some(neighbor.inbound_budget.refill_end);
             let has_ended = |end: &mut Instant| {
                 environment.poll_deadline(Timer::FloodPenalty, refill_end.unwrap_or(*end).min(*end))

@@ -8,7 +8,7 @@ use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{assert_total, create_ring, create_scenario, start_settled_mesh};
-use crate::schedules::inject_fault;
+use crate::schedules::{inject_fault, observe_messages};
 
 /// Sends these messages after each message of the device.
 struct AppendingFilter(Vec<Message>);
@@ -60,6 +60,30 @@ fn a_flooder_settles_after_a_restart_with_repaired_firmware() {
 #[should_panic(expected = "expected 10")]
 fn known_issue_a_flooder_that_stops_without_a_restart_settles() {
     let mut simulation = run_short_flood();
+    simulation.submit_input(NodeId(4), &[3.0]).unwrap();
+    assert_total(&mut simulation, 0..8, 10.0);
+}
+
+#[test]
+fn a_flooder_stays_shut_out_in_each_cycle_until_its_flood_ends() {
+    let mut simulation = start_settled_mesh(&create_ring(8));
+    let period_s = simulation.get_mesh().get_policy().period.as_secs_f64();
+    let flood = FaultKind::CorruptFirmware(FirmwareMode::InterestFlood { message_count: 3 });
+    inject_fault(&mut simulation, flood, &[NodeId(4)], 3.0 * period_s);
+    (0..10).for_each(|_| {
+        simulation.submit_input(NodeId(4), &[2.0]).unwrap();
+        simulation.run_for(2.0);
+    });
+    simulation.run_until(period_s - 1.0);
+    let relayed_count = Arc::new(Mutex::new(0));
+    let count = relayed_count.clone();
+    observe_messages(&mut simulation, [3, 5].map(NodeId), move |message| {
+        let is_flood = matches!(message, Message::Routed(Envelope { item: Item::FetchChunk(..), .. }));
+        *count.lock().unwrap() += u32::from(is_flood);
+    });
+    simulation.run_until(3.5 * period_s);
+    assert_eq!(*relayed_count.lock().unwrap(), 0);
+    simulation.run_until(4.0 * period_s);
     simulation.submit_input(NodeId(4), &[3.0]).unwrap();
     assert_total(&mut simulation, 0..8, 10.0);
 }
