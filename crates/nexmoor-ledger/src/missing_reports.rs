@@ -3,7 +3,7 @@
 //! Invariant: each report names the sequence number of its device's previous entry, and `delivery_gaps` has exactly those
 //! numbers that no stored report holds, in any order of arrival.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use nexmoor_core::delivery::{DeliveryReport, KeyPrefix, ReportFetch, SEQUENCES_PER_CYCLE, Sequences};
@@ -16,7 +16,7 @@ use crate::{Ledger, LedgerError};
 
 /// `device` is a key prefix. In `delivery_gaps`, `report` follows the missing entry `sequence`, which is about `last_cycle`
 /// or an earlier one. In `delivery_ends`, a device has stated that it has no entry after `sequence`. `delivery_progress` has
-/// at most one row.
+/// at most one row, and `delivery_holders` the replicas that were last read long before its time.
 pub(crate) const SEQUENCE_SCHEMA: &str = "
     CREATE TABLE delivery_sequences (
         device BLOB NOT NULL, last_sequence INTEGER NOT NULL, report INTEGER NOT NULL, first_sequence INTEGER NOT NULL,
@@ -28,6 +28,7 @@ pub(crate) const SEQUENCE_SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE TABLE delivery_ends (device BLOB NOT NULL PRIMARY KEY, sequence INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE delivery_progress (id INTEGER PRIMARY KEY, caught_up_unix_s REAL, backlog_cycle INTEGER);
+    CREATE TABLE delivery_holders (device TEXT NOT NULL PRIMARY KEY, read_unix_s REAL NOT NULL) WITHOUT ROWID;
 ";
 
 /// The delivery reports of some interval that are known to exist, and that a ledger lacks.
@@ -60,10 +61,11 @@ pub(crate) struct ReportGap {
 }
 
 /// How far a recorder has read the replicas.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct FetchProgress {
-    /// When it last had all their reports.
+    /// When it last had all their reports, except those of `lagging_holders`.
     caught_up_unix_s: Option<f64>,
+    lagging_holders: BTreeMap<String, f64>,
     backlog_cycle: Option<u64>,
 }
 
@@ -73,6 +75,7 @@ impl FetchProgress {
         let caught_up_unix_s = fetch.find_caught_up_time().map(|time_s| time_s - time_s % period_s);
         Self {
             caught_up_unix_s,
+            lagging_holders: fetch.list_lagging_holders(caught_up_unix_s.unwrap_or(0.0)),
             backlog_cycle: fetch.find_backlog_cycle().map(|cycle| cycle.min(i64::MAX as u64)),
         }
     }
@@ -191,14 +194,34 @@ impl Ledger {
         Ok(self.connection.query_row(query, [], |row| row.get(0))?)
     }
 
+    /// Returns the stored [`ReportFetch::list_lagging_holders`], or `None` if no recorder has caught up yet.
+    pub(crate) fn read_lagging_holders(&self) -> Result<Option<BTreeMap<String, f64>>, LedgerError> {
+        let has_progress = self
+            .connection
+            .prepare("SELECT 1 FROM delivery_progress WHERE caught_up_unix_s IS NOT NULL")?
+            .exists([])?;
+        let holders = self.query_rows("SELECT device, read_unix_s FROM delivery_holders", [], |row| {
+            <(String, f64)>::try_from(row)
+        })?;
+        Ok(has_progress.then(|| holders.into_iter().collect()))
+    }
+
     /// Stores `progress`. A recorder that has not caught up since its start keeps what an earlier one has stored.
     pub(crate) fn write_progress(&self, progress: &FetchProgress) -> Result<(), LedgerError> {
+        let transaction = self.connection.unchecked_transaction()?;
+        if progress.caught_up_unix_s.is_some() {
+            transaction.execute("DELETE FROM delivery_holders", [])?;
+            for holder in &progress.lagging_holders {
+                transaction
+                    .execute("INSERT INTO delivery_holders (device, read_unix_s) VALUES (?, ?)", holder)?;
+            }
+        }
         if progress.caught_up_unix_s.is_some() || progress.backlog_cycle.is_some() {
             let statement = "INSERT INTO delivery_progress (id, caught_up_unix_s, backlog_cycle) VALUES (0, ?1, ?2)
                 ON CONFLICT DO UPDATE SET caught_up_unix_s = coalesce(?1, caught_up_unix_s), backlog_cycle = ?2";
-            self.connection.execute(statement, (progress.caught_up_unix_s, progress.backlog_cycle))?;
+            transaction.execute(statement, (progress.caught_up_unix_s, progress.backlog_cycle))?;
         }
-        Ok(())
+        Ok(transaction.commit()?)
     }
 
     /// Returns what the cycles that began in `interval_s` lack, of the devices whose name and farm `is_selected`.

@@ -28,6 +28,20 @@ pub(crate) struct ReportRecorder {
     progress: Option<FetchProgress>,
     /// The reports that have arrived, and that no manifest has verified yet.
     unverified_reports: Vec<SignedReport>,
+    /// The manifests that verified entries name, and that the agent has not been asked for.
+    entry_versions: BTreeSet<u32>,
+}
+
+/// Returns the manifest with `version` from the file, or else from the agent.
+fn find_manifest(
+    (source, archive): (&mut impl ArchiveSource, &ArchiveReport),
+    writer: &mut LedgerWriter,
+    version: u32,
+) -> Result<Option<Arc<LedgerManifest>>, LedgerError> {
+    match writer.read_manifest(version) {
+        Ok(manifest) => Ok(Some(manifest)),
+        Err(_) => Ok(read_former_manifest(source, archive, version)?.map(Arc::new)),
+    }
 }
 
 impl ReportRecorder {
@@ -43,9 +57,19 @@ impl ReportRecorder {
 
     /// Moves the reports that devices of the first of `manifests` have signed to `writer`. The second is the agent's.
     fn verify_reports(&mut self, manifests: [&Arc<LedgerManifest>; 2], writer: &mut LedgerWriter) {
-        let mut results =
-            verify_in_parallel(&self.unverified_reports, |signed| VerifiedReport::new(manifests, signed))
-                .into_iter();
+        let results =
+            verify_in_parallel(&self.unverified_reports, |signed| VerifiedReport::new(manifests, signed));
+        let entries = results
+            .iter()
+            .flatten()
+            .flat_map(|verified| &verified.reports)
+            .flat_map(|(_, report)| &report.entries);
+        self.entry_versions.extend(
+            entries
+                .map(|entry| entry.manifest_version)
+                .filter(|version| (1..manifests[1].get_version()).contains(version)),
+        );
+        let mut results = results.into_iter();
         self.unverified_reports
             .retain(|_| results.next().flatten().map(|report| writer.enqueue_report(report)).is_none());
     }
@@ -70,7 +94,9 @@ impl ReportRecorder {
         if self.fetch.is_none() {
             // The start of the fetch decides which reports it never lists.
             let Some(Ok(start_s)) = ledger.as_ref().map(Ledger::find_fetch_start) else { return Ok(()) };
+            let Some(Ok(holders)) = ledger.as_ref().map(Ledger::read_lagging_holders) else { return Ok(()) };
             let mut fetch = ReportFetch::new(start_s.unwrap_or(now_s) - START_PERIOD_COUNT * period_s);
+            fetch.restore_lagging_holders(holders);
             let ids = ledger.iter().flat_map(|ledger| ledger.list_format1_ids(first_cycle..u64::MAX));
             ids.flatten().for_each(|id| _ = fetch.mark_known(id));
             self.fetch = Some(fetch);
@@ -101,6 +127,7 @@ impl ReportRecorder {
         let mut versions =
             BTreeSet::from_iter((1..archive.manifest_version).rev().take(FORMER_VERSION_COUNT));
         if !self.unverified_reports.is_empty() {
+            versions.extend(self.unverified_reports.iter().filter_map(SignedReport::find_manifest_version));
             versions.extend(
                 writer
                     .open_ledger(false)
@@ -113,13 +140,16 @@ impl ReportRecorder {
             if self.unverified_reports.is_empty() {
                 break;
             }
-            let former = match writer.read_manifest(version) {
-                Ok(former) => Some(former),
-                Err(_) => read_former_manifest(source, archive, version)?.map(Arc::new),
-            };
+            let former = find_manifest((source, archive), writer, version)?;
             former.into_iter().for_each(|former| self.verify_reports([&former, manifest], writer));
         }
-        if self.progress.replace(progress) != Some(progress) {
+        // An entry's own manifest gives its farm in a cycle whose round the ledger lacks.
+        while let Some(&version) = self.entry_versions.first() {
+            let former = find_manifest((source, archive), writer, version)?;
+            former.into_iter().for_each(|former| writer.enqueue_manifest(former));
+            self.entry_versions.remove(&version);
+        }
+        if self.progress.replace(progress.clone()).as_ref() != Some(&progress) {
             writer.enqueue_progress(progress);
         }
         let refused = std::mem::take(&mut self.unverified_reports);

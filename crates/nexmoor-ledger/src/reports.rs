@@ -40,9 +40,10 @@ pub(crate) const SIGNED_REPORT_SCHEMA: &str = "
     CREATE TABLE delivery_batches (id BLOB NOT NULL PRIMARY KEY) WITHOUT ROWID;
 ";
 /// The tables that format version 4 has added.
-pub(crate) const SEQUENCE_TABLES: [&str; 6] = [
+pub(crate) const SEQUENCE_TABLES: [&str; 7] = [
     "delivery_signatures",
     "delivery_batches",
+    "delivery_holders",
     "delivery_sequences",
     "delivery_gaps",
     "delivery_ends",

@@ -41,6 +41,8 @@ pub(crate) struct LedgerWriter {
     /// A cycle that is on no disk yet.
     unsaved_cycle: Option<CycleRecord>,
     unsaved_reports: Vec<VerifiedReport>,
+    /// Those that the entries of `unsaved_reports` name, by version.
+    unsaved_manifests: BTreeMap<u32, Arc<LedgerManifest>>,
     /// It holds once `unsaved_reports` are in the file.
     unsaved_progress: Option<FetchProgress>,
     unsaved_report_ends: BTreeMap<KeyPrefix, u64>,
@@ -96,6 +98,7 @@ impl LedgerWriter {
             unreadable_cycles: BTreeMap::new(),
             unsaved_cycle: None,
             unsaved_reports: Vec::new(),
+            unsaved_manifests: BTreeMap::new(),
             unsaved_progress: None,
             unsaved_report_ends: BTreeMap::new(),
             last_report_number: 0,
@@ -173,6 +176,11 @@ impl LedgerWriter {
     /// Takes a report for the next [`Self::synchronize_file`].
     pub fn enqueue_report(&mut self, report: VerifiedReport) {
         self.unsaved_reports.push(report);
+    }
+
+    /// Takes a manifest that entries name, for the next [`Self::synchronize_file`].
+    pub fn enqueue_manifest(&mut self, manifest: Arc<LedgerManifest>) {
+        self.unsaved_manifests.insert(manifest.get_version(), manifest);
     }
 
     /// Takes the progress of the reports so far, for the next [`Self::synchronize_file`].
@@ -292,6 +300,8 @@ impl LedgerWriter {
         }
         events.extend(event);
         self.has_lost_reports |= ledger.find_last_report_number()? < self.last_report_number;
+        self.unsaved_manifests.values().try_for_each(|manifest| ledger.insert_manifest(manifest))?;
+        self.unsaved_manifests.clear();
         ledger.insert_reports(&self.unsaved_reports)?;
         self.unsaved_reports.clear();
         ledger.write_report_ends(&Vec::from_iter(std::mem::take(&mut self.unsaved_report_ends)))?;

@@ -22,7 +22,7 @@ It also keeps the last four manifests. A recorder that meets an unknown version 
 | A file for each part and receipt | With a period of 1 s, that is thousands of blocks for a few bytes each, and deletions that depend on the clock. |
 | Put the manifest into the log | Every device would write it again every 90 minutes. |
 
-**What remains.** No bounded store can outlast every absence of the recorder, and no round may depend on one, so a cycle was still lost after 90 minutes without a recorder. That is [48 hours now](K7.md). A recorder's device that joined after a manifest was
+**What remains.** No bounded store can outlast every absence of the recorder, and no round may depend on one, so a cycle was still lost after 90 minutes without a recorder. That is [72 hours now](K7.md). A recorder's device that joined after a manifest was
 replaced does not have it. The holders of a former manifest are found only if one of them is still a holder.
 
 ## Test

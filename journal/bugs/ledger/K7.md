@@ -10,14 +10,14 @@ A site member served rounds from memory only, and that memory was the limit.
 
 | option | verdict |
 | --- | --- |
-| Keep two days in memory. | 7.2 kB a cycle at 4,000 devices, so 4 MB more at each member, in every mesh and for good. |
+| Keep three days in memory. | 7.2 kB a cycle at 4,000 devices, so 6 MB more at each member, in every mesh and for good. |
 | Recorders tell the members what they still need. | A member that joins a site during the stop knows nothing of it. |
 | A longer log | Each start reads it whole. |
 | A file for each cycle that leaves the memory, read on request | Chosen. The count of files is bounded, so a period of 1 s does no harm. |
 
 ## Fix
 
-Members keep 48 hours in `archive.rounds`. A recorder fetches the old cycles after its ledger's first one, and a new ledger still starts 90 minutes back.
+Members keep 72 hours in `archive.rounds`. A recorder fetches the old cycles after its ledger's first one, and a new ledger still starts 90 minutes back.
 
 Hundreds of old cycles may have had no round, or be lost. So the recorder probes only three at each end of a gap, follows each certificate to the round before it, and retries a lost part every two hours.
 
@@ -27,8 +27,8 @@ Hundreds of old cycles may have had no round, or be lost. So the recorder probes
 
 ## Cost
 
-Up to 8 MiB of disk at a site member, 4 MB at 4,000 devices, and one more file written and removed in each cycle.
+Up to 8 MiB of disk at a site member, 6 MB at 4,000 devices, and one more file written and removed in each cycle.
 
 ## What remains
 
-A stop of over 48 hours. Devices keep a former manifest for 90 minutes, or if it is one of the latest three, so a stop that spans five fleet changes loses the rounds of the manifests that the ledger has not seen.
+A stop of over 72 hours. Among 4,000 valves, a recorder gains only one or two old rounds in a cycle, newest first, so there the limit is about 36 hours. The first choice of 48 hours would not have covered a day. Devices keep a former manifest for 90 minutes, or if it is one of the latest three, so a stop that spans five fleet changes loses the rounds of the manifests that the ledger has not seen.

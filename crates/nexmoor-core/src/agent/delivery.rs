@@ -140,11 +140,17 @@ impl Agent {
             return Err(ReportError::Retired);
         }
         self.update_capacity();
-        let Protocol { runtime, deliveries, .. } = &mut self.protocol;
+        let Protocol { runtime, deliveries, archive, .. } = &mut self.protocol;
         runtime.environment.now = now;
         let mesh = &runtime.environment.mesh;
         let context = (mesh.get_manifest().version, mesh.get_policy(), runtime.environment.get_mesh_time());
-        deliveries.report_delivery(&mut runtime.store, context, now, (claim_id, volume), time)
+        deliveries.report_delivery(
+            (&mut runtime.store, &archive.history),
+            context,
+            now,
+            (claim_id, volume),
+            time,
+        )
     }
 
     /// Returns whether the agent remembers the report of `claim_id`, and another device has stored it.

@@ -75,7 +75,7 @@ enum Share {
 }
 
 impl Share {
-    /// Returns the relative size. Old rounds last for two days, and a bill needs only the reports.
+    /// Returns the relative size. Old rounds last for three days, and a bill needs only the reports.
     fn get_weight(self) -> u32 {
         match self {
             Self::Rounds => 48,

@@ -13,8 +13,8 @@ use crate::pipeline::EncodedPart;
 use crate::time::Duration;
 use crate::wire::PartKey;
 
-/// It covers a recorder's stop of a day, and the time that fetching a day takes.
-const MAX_ROUND_AGE: Duration = Duration::from_secs(48 * 3600);
+/// It covers a recorder's stop of a day, and the further day that fetching its rounds takes among 4,000 devices.
+const MAX_ROUND_AGE: Duration = Duration::from_secs(72 * 3600);
 const MAX_FILE_COUNT: u64 = 2048;
 /// The most bytes in all files. A cycle of 4,000 devices takes about 7 kB.
 const MAX_FILE_BYTES: usize = 8 << 20;

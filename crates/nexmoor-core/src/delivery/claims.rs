@@ -114,7 +114,8 @@ pub enum ReportError {
     ImpossibleVolume { volume: f64, limit: f64 },
     #[error(
         "the agent has granted no claim with this claim_id among its latest 32, or has lost its disk since; repeat the \
-         report with the claim_id of the grant, or declare water without a claim by passing age_s"
+         report with the claim_id of the grant. Only water that had no claim takes age_s: the ledger may already have an \
+         earlier report of a lost claim, and would bill both"
     )]
     UnknownClaim,
     #[error(

@@ -1,7 +1,7 @@
 //! A collecting site's side: packs its shard's signed reports into one batch, and takes that to the replicas. The
 //! batch has the sum of the devices' own BLS signatures. In a mesh without BLS keys, the site certifies it instead.
 //!
-//! Invariant: a device is acknowledged only once a replica has stored a batch with its reports. A collector stores nothing
+//! Invariant: a device is acknowledged only once a replica on another device has stored a batch with its reports. A collector stores nothing
 //! and starts each cycle empty, since the devices repeat what is not acknowledged.
 
 use alloc::collections::BTreeMap;
@@ -101,9 +101,14 @@ struct Submission {
 }
 
 enum SubmissionState {
-    Pending { signed: Vec<SignedReport>, verified: Vec<(NodeId, DeliveryReport)>, closing_time: Instant },
+    Pending {
+        signed: Vec<SignedReport>,
+        verified: Vec<(NodeId, DeliveryReport)>,
+        closing_time: Instant,
+    },
     Batched,
-    Replicated,
+    /// With its reply.
+    Finished(ConfirmationStatus),
 }
 
 enum BatchState {
@@ -122,7 +127,7 @@ pub(super) struct Collector {
 impl Collector {
     /// Returns whether a batch is outstanding, or reports wait for one.
     pub fn is_active(&self) -> bool {
-        self.submissions.values().any(|submission| !matches!(submission.state, SubmissionState::Replicated))
+        self.submissions.values().any(|submission| !matches!(submission.state, SubmissionState::Finished(_)))
     }
 
     pub fn follow_cycle(&mut self, environment: &Environment) {
@@ -142,7 +147,7 @@ impl Collector {
                 || threshold
                     .is_met(&environment.mesh, &transport.list_reachable(environment, &threshold.members)));
         let status = match self.submissions.get(&sender).filter(|submission| submission.id == id) {
-            Some(Submission { state: SubmissionState::Replicated, .. }) => ConfirmationStatus::Done,
+            Some(Submission { state: SubmissionState::Finished(status), .. }) => *status,
             _ if !can_certify => ConfirmationStatus::Unable,
             Some(_) => ConfirmationStatus::Working,
             None => {
@@ -225,11 +230,15 @@ impl Collector {
         if let Some(BatchState::Replicating(transfer)) = &mut self.batch
             && transfer.poll_copies(runtime, false, Topic::BatchedReports)
         {
+            let sole_replica = transfer.find_sole_replica();
             self.batch = None;
             for (node, submission) in &mut self.submissions {
                 if matches!(submission.state, SubmissionState::Batched) {
-                    submission.state = SubmissionState::Replicated;
-                    send_acknowledgment(runtime, *node, submission.id, ConfirmationStatus::Done);
+                    let is_replicated = sole_replica != Some(*node);
+                    let status =
+                        if is_replicated { ConfirmationStatus::Done } else { ConfirmationStatus::Unable };
+                    submission.state = SubmissionState::Finished(status);
+                    send_acknowledgment(runtime, *node, submission.id, status);
                 }
             }
             runtime.environment.request_pass();

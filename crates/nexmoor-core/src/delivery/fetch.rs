@@ -103,6 +103,10 @@ pub struct ReportFetch {
     holders: BTreeMap<String, Holder>,
     /// The initial [`Holder::read_s`].
     start_s: f64,
+    /// The [`Holder::read_s`] of holders that were behind, and are not being read.
+    lagging_holders: BTreeMap<String, f64>,
+    /// Whether no earlier recorder of this ledger has read the holders.
+    is_first: bool,
     known_ids: BTreeSet<ReportId>,
     /// `known_ids`, oldest first.
     known_order: VecDeque<ReportId>,
@@ -121,6 +125,41 @@ impl ReportFetch {
     /// Returns a fetch that needs no report which its replicas had well before the Unix time `start_s`.
     pub fn new(start_s: f64) -> Self {
         Self { start_s, ..Self::default() }
+    }
+
+    /// Continues from the [`Self::list_lagging_holders`] of an earlier recorder. Without one, a holder that cannot be reached
+    /// is later listed from its start, since no recorder of another ledger may have reached it either.
+    pub fn restore_lagging_holders(&mut self, holders: Option<BTreeMap<String, f64>>) {
+        (self.is_first, self.lagging_holders) = (holders.is_none(), holders.unwrap_or_default());
+    }
+
+    /// Returns the holders that a fetch from `unix_s` on would not list far enough back, each with the time to start from.
+    pub fn list_lagging_holders(&self, unix_s: f64) -> BTreeMap<String, f64> {
+        let is_lagging = |read_s: f64| read_s < unix_s - RETENTION_TIME.as_secs_f64() / 2.0;
+        let holders =
+            self.holders.iter().map(|(name, holder)| (name, &holder.read_s)).chain(&self.lagging_holders);
+        holders
+            .filter(|(_, read_s)| is_lagging(**read_s))
+            .map(|(name, read_s)| (name.clone(), *read_s))
+            .collect()
+    }
+
+    /// Follows the current `names` of the holders. One that leaves after a failure may return with what it holds.
+    fn update_holders(&mut self, names: &BTreeSet<&str>) {
+        for (name, holder) in self.holders.extract_if(.., |name, _| !names.contains(name.as_str())) {
+            self.lagging_holders.extend(holder.failure_s.map(|_| (name, holder.read_s)));
+        }
+        let majority_s = self.find_majority_time().filter(|_| self.is_first);
+        for name in names {
+            // A later holder hands over all that it had before, unless it has been cut off.
+            let start_s = if majority_s.is_some() { 0.0 } else { self.start_s };
+            let read_s = self.lagging_holders.remove(*name).map_or(start_s, |read_s| read_s.min(start_s));
+            let holder =
+                self.holders.entry(String::from(*name)).or_insert(Holder { read_s, ..Holder::default() });
+            if majority_s.is_some() && holder.generation.is_none() && holder.checked_s >= majority_s {
+                holder.read_s = 0.0;
+            }
+        }
     }
 
     /// Returns the latest Unix time from which more than half of the holders have been read to their ends. A recorder that
@@ -300,12 +339,7 @@ impl ReportFetch {
         mut poll_part: impl FnMut(&str, PartKey) -> Result<PartStatus, E>,
     ) -> Result<Vec<SignedReport>, E> {
         let names = BTreeSet::from_iter(holders.iter().map(AsRef::as_ref));
-        self.holders.retain(|name, _| names.contains(name.as_str()));
-        for name in &names {
-            self.holders
-                .entry(String::from(*name))
-                .or_insert(Holder { read_s: self.start_s, ..Holder::default() });
-        }
+        self.update_holders(&names);
         self.start_holders(unix_s, interval_s);
         let mut reports = Vec::new();
         for name in names {

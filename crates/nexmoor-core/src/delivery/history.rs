@@ -7,10 +7,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::accounts::{NumberedEntry, build_reports, number_entries};
+use super::accounts::{MAX_ENTRY_COUNT, NumberedEntry, Receipt, build_reports, number_entries};
 use super::report::PackedReport;
 use super::transfer::collect_chunk;
-use super::{Accounts, SignedReport, get_key_prefix};
+use super::{Accounts, ClaimHash, Entry, Event, SignedReport, get_key_prefix};
 use crate::crypto::encode_value;
 use crate::environment::Environment;
 use crate::time::Duration;
@@ -86,6 +86,46 @@ impl History {
         let first_sequence = core::mem::replace(&mut self.written_sequence, self.paged_sequence) + 1;
         let pages = self.pages.range(first_sequence..).take_while(|(last, _)| **last <= self.paged_sequence);
         pages.map(|(_, page)| page.clone()).collect()
+    }
+
+    /// Returns the receipt of the latest outage water with `id` among all entries that this device has. A client may repeat more
+    /// reports than `accounts` keep receipts of.
+    pub(super) fn find_outage_receipt(
+        &self,
+        accounts: &Accounts,
+        id: ClaimHash,
+        copied_sequence: u64,
+    ) -> Option<Receipt> {
+        let kept = Vec::from_iter(accounts.list_entries(0));
+        let paged =
+            self.pages.values().rev().flat_map(|page| Vec::from_iter(page.list_entries()).into_iter().rev());
+        let first_sequence = kept.first().map_or(u64::MAX, |own| own.sequence);
+        let entries = kept.into_iter().rev().chain(paged.filter(|own| own.sequence < first_sequence));
+        entries.enumerate().find_map(|(later_count, NumberedEntry { sequence, entry, .. })| {
+            let Entry {
+                cycle,
+                start_ms,
+                manifest_version,
+                event: Event::Delivered { id: own_id, volume },
+                ..
+            } = entry
+            else {
+                return None;
+            };
+            // The replicated sequence also passes an entry that a full backlog has moved to the history.
+            let is_replicated = later_count < MAX_ENTRY_COUNT
+                && sequence <= accounts.get_replicated_sequence().max(copied_sequence);
+            let (delivered, time_ms) = (Some(volume), Some(start_ms));
+            (own_id == id && start_ms == entry.end_ms).then_some(Receipt {
+                id,
+                cycle,
+                delivered,
+                time_ms,
+                manifest_version,
+                is_replicated,
+                ..Receipt::default()
+            })
+        })
     }
 
     /// Returns about a chunk of signed reports, with the first `max_entry_count` entries after `sequence` that this device has.

@@ -195,13 +195,19 @@ impl Deliveries {
     /// Records a delivery at `mesh_time` under the manifest with `version` and `policy`.
     pub fn report_delivery(
         &mut self,
-        store: &mut Store,
+        (store, history): (&mut Store, &History),
         (version, policy, mesh_time): (u32, &Policy, Duration),
         now: Instant,
         (claim_id, volume): (&str, f64),
         time: DeliveryTime,
     ) -> Result<Poll<Delivery>, ReportError> {
         let id = claims::hash_claim_id(claim_id).map_err(ReportError::InvalidClaimId)?;
+        let accounts = store.modify_accounts();
+        if accounts.find_receipt(id).is_none()
+            && let Some(receipt) = history.find_outage_receipt(accounts, id, self.copy_sender.copied_sequence)
+        {
+            accounts.insert_receipt(receipt);
+        }
         let (delivery, is_new) = self.claims.report_delivery(
             store.modify_accounts(),
             (version, policy, mesh_time),

@@ -367,10 +367,18 @@ impl Deliveries {
         if let Some(transfer) =
             handover.take_if(|transfer| transfer.poll_copies(runtime, is_paused, Topic::HeldReports))
         {
-            transfer.request.reports.iter().for_each(|signed| replica.remove_report(signed.get_id()));
             let environment = &mut runtime.environment;
-            replication.next_handover_time =
-                environment.now + get_chunk_interval(&environment.mesh) * HANDOVER_CHUNK_COUNT;
+            let mut delay = get_chunk_interval(&environment.mesh) * HANDOVER_CHUNK_COUNT;
+            for signed in &transfer.request.reports {
+                match transfer
+                    .find_sole_replica()
+                    .is_some_and(|node| signed.has_entries_of(&environment.mesh, node))
+                {
+                    true => delay = environment.mesh.get_policy().period,
+                    false => replica.remove_report(signed.get_id()),
+                }
+            }
+            replication.next_handover_time = environment.now + delay;
             environment.request_pass();
         }
     }

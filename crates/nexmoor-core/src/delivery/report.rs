@@ -364,6 +364,29 @@ impl SignedReport {
         self.unpack_reports()?.iter().flat_map(|report| &report.entries).map(|entry| entry.cycle).min()
     }
 
+    /// Returns whether it may have entries of `node`, without verifying them.
+    pub(super) fn has_entries_of(&self, mesh: &Mesh, node: NodeId) -> bool {
+        match self {
+            Self::Format1(signed) => signed.report.device == get_key_prefix(mesh, node),
+            Self::Device(packed, _) => packed.device == get_key_prefix(mesh, node),
+            Self::Batch(batch, _) | Self::Aggregate(batch, _) => {
+                self.has_known_signers(mesh)
+                    && unpack_reports(&batch.bytes).into_iter().flatten().any(|(own, _)| own == node)
+            }
+            Self::Bundle(..) => false,
+        }
+    }
+
+    /// Returns the version of a manifest that has its signers, without verifying it. A report of [`format1`] names none.
+    pub fn find_manifest_version(&self) -> Option<u32> {
+        match self {
+            Self::Format1(_) => None,
+            Self::Device(packed, _) => Some(packed.unpack_report()?.entries.last()?.manifest_version),
+            Self::Batch(batch, _) | Self::Aggregate(batch, _) => Some(batch.manifest_version),
+            Self::Bundle(bundle, _) => Some(bundle.manifest_version),
+        }
+    }
+
     /// Returns whether `mesh` has the signers. A retired device, or a batch, needs the manifest of its time.
     pub(super) fn has_known_signers(&self, mesh: &Mesh) -> bool {
         match self {

@@ -145,7 +145,7 @@ struct CopyRequest {
 pub(super) struct CopySender {
     outstanding: Option<CopyRequest>,
     /// The sequence number up to which neighbors have acknowledged copies.
-    copied_sequence: u64,
+    pub copied_sequence: u64,
     /// The neighbors with copies that they may not drop yet, and what they have been told last.
     holders: BTreeSet<KeyPrefix>,
     announced: ReplicatedEntries,

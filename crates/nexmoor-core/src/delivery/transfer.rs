@@ -63,7 +63,8 @@ pub(super) fn send_acknowledgment(
 pub(super) struct Transfer {
     id: Digest,
     pub request: Arc<ReportRequest>,
-    is_stored: [bool; COPY_COUNT],
+    /// For each copy: the replica that has acknowledged it.
+    replicas: [Option<NodeId>; COPY_COUNT],
     /// Selects the replicas that are asked first.
     rotation: usize,
     /// The pauses that have interrupted it. Each turns to other replicas first.
@@ -74,13 +75,19 @@ pub(super) struct Transfer {
 impl Transfer {
     pub fn new(reports: Vec<SignedReport>, rotation: usize) -> Self {
         let request = Arc::new(ReportRequest { action: ReportAction::Store, reports });
-        let (id, is_stored) = (request.compute_id(), [false; COPY_COUNT]);
-        Self { id, request, is_stored, rotation, pause_count: 0, is_paused: false }
+        let (id, replicas) = (request.compute_id(), [None; COPY_COUNT]);
+        Self { id, request, replicas, rotation, pause_count: 0, is_paused: false }
     }
 
     /// Returns whether some replica has acknowledged.
     pub fn has_copy(&self) -> bool {
-        self.is_stored.contains(&true)
+        self.replicas.iter().any(Option::is_some)
+    }
+
+    /// Returns the replica with the only copy. That is no second disk for the entries of that replica itself.
+    pub fn find_sole_replica(&self) -> Option<NodeId> {
+        let [first, second] = self.replicas;
+        first.xor(second)
     }
 
     /// Returns whether every copy is stored, or one is and no replica takes the others.
@@ -101,7 +108,7 @@ impl Transfer {
             list_replicas(mesh, &configuration, environment.node).into_iter().enumerate()
         {
             let (topic, replica_count) = (build_topic(index), replicas.len());
-            if self.is_stored[index] || transport.list_reachable(environment, &replicas).is_empty() {
+            if self.replicas[index].is_some() || transport.list_reachable(environment, &replicas).is_empty() {
                 continue;
             }
             replicas.rotate_left(
@@ -111,8 +118,8 @@ impl Transfer {
                 policy: RetryPolicy { response_time: get_response_time(environment), ..RetryPolicy::DEFAULT },
                 ..OutboundRequest::new(Audience::Any, replicas, Item::DeliveryReports(self.request.clone()))
             });
-            self.is_stored[index] = call.is_finished();
-            is_pending |= !self.is_stored[index]
+            self.replicas[index] = call.get_target().filter(|_| call.is_finished());
+            is_pending |= self.replicas[index].is_none()
                 && self.pause_count <= replica_count
                 && !call.has_tried_all(|node| transport.is_reachable(environment, node));
         }

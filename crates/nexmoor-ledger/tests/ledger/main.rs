@@ -10,6 +10,7 @@ mod format1;
 mod gaps;
 mod health;
 mod holders;
+mod late_reports;
 mod offers;
 mod reading;
 mod receipts;

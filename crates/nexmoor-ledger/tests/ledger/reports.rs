@@ -24,7 +24,7 @@ use crate::{TemporaryLedger, build_options, build_short_scenario};
 const FLEET_SIZE: usize = 100;
 
 /// Returns two shards on a radio that is too slow for a signed report of each device in each cycle of 60 s.
-fn build_fleet_scenario(cycle_count: usize) -> Scenario {
+pub fn build_fleet_scenario(cycle_count: usize) -> Scenario {
     let options = build_options(FLEET_SIZE, cycle_count);
     let (medium, radio_profile) = (Medium::Hopping, "wisun_fsk_150".into());
     generate_scenario(&GenerateOptions {
@@ -42,7 +42,7 @@ fn record_until(simulation: &mut Simulation, recorder: &mut Recorder, end_s: f64
 }
 
 /// Claims the current cycle at each running device, reports a volume in liters, and returns the sum of those.
-fn deliver_fleet_water(simulation: &mut Simulation) -> f64 {
+pub fn deliver_fleet_water(simulation: &mut Simulation) -> f64 {
     let (claim_id, mut total) = (simulation.get_time_s().to_string(), 0.0);
     for node in (0..FLEET_SIZE as u32).map(NodeId) {
         if simulation.claim_cycle(node, &claim_id).transpose().unwrap().is_some() {
@@ -371,7 +371,7 @@ fn isolate_valve(simulation: &mut Simulation, end_s: f64) {
 }
 
 /// Returns the column `name` of the lines with delivered water.
-fn list_billed_fields(file: &TemporaryLedger, name: &str) -> Vec<String> {
+pub fn list_billed_fields(file: &TemporaryLedger, name: &str) -> Vec<String> {
     let [fields, volumes] =
         [name, "delivered"].map(|name| file.export_column(&create_options(Grouping::Device, None), name));
     fields

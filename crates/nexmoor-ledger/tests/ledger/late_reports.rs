@@ -1,0 +1,160 @@
+//! Reports that are repeated, that wait at a cut-off replica, or that outlast their manifests.
+
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::delivery::DeliveryTime;
+use nexmoor_core::wire::PartKey;
+use nexmoor_ledger::{Grouping, export_csv};
+use nexmoor_processors::build_registry;
+use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::billing::{NOW, VALVE, deliver_water, record_interval, sum_volumes};
+use crate::fleet::create_options;
+use crate::reports::{build_fleet_scenario, deliver_fleet_water, list_billed_fields};
+use crate::simulated_agent::SimulatedAgent;
+use crate::{TemporaryLedger, build_short_scenario};
+
+fn isolate_devices(simulation: &mut Simulation, devices: &[NodeId], end_s: f64) {
+    let sides = vec![
+        devices.to_vec(),
+        simulation.get_mesh().get_nodes().filter(|node| !devices.contains(node)).collect(),
+    ];
+    let partition = FaultKind::Partition { sides, one_way: false };
+    simulation.inject_fault(&Fault::new(partition, [], simulation.get_time_s(), end_s)).unwrap();
+}
+
+/// The device is the only replica on its side of a cut, which it shares with a member of its collecting site.
+#[test]
+fn a_batch_on_the_reporters_own_disk_is_no_second_copy() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_fleet_scenario(12), 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(25.0);
+    let (mesh, holders) =
+        (simulation.get_mesh().clone(), simulation.get_agent(NodeId(0)).unwrap().list_report_holders());
+    let find_pair = |node: &NodeId| {
+        let site = mesh.get_first_configuration().get_collecting_site(&mesh, mesh.get_node_shard(*node));
+        let is_near = |member: &&NodeId| mesh.are_neighbors(*node, **member) && !site.members.contains(node);
+        site.members.iter().filter(is_near).find(|member| member.0 != 0).map(|member| [*node, *member])
+    };
+    let pair @ [device, _] = holders.iter().filter(|node| node.0 != 0).find_map(find_pair).unwrap();
+    isolate_devices(&mut simulation, &pair, 440.0);
+    simulation.run_until(160.0);
+    simulation.report_delivery(device, "outage", 1.25, NOW).unwrap().unwrap();
+    simulation.run_until(420.0);
+    assert!(simulation.get_agent(device).unwrap().is_delivery_replicated("outage"));
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [device.0], 420.0, 445.0)).unwrap();
+    record_interval(&mut simulation, &file, 520.0, 700.0);
+    assert_eq!(sum_volumes(&file).delivered, 1.25);
+}
+
+#[test]
+fn outage_reports_that_are_repeated_after_their_receipts_are_gone_are_billed_once() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 6, 60.0), 1).unwrap(), TemporaryLedger::new());
+    // The second repetition finds most entries only in the history.
+    for time_s in [20.0, 70.0, 200.0] {
+        simulation.run_until(time_s);
+        for index in 0..70 {
+            let receipt = simulation.report_delivery(VALVE, &index.to_string(), 0.5, NOW).unwrap().unwrap();
+            assert_eq!(receipt.cycle, simulation.get_first_cycle());
+            assert!(receipt.is_replicated || time_s < 200.0);
+        }
+    }
+    record_interval(&mut simulation, &file, 210.0, 299.0);
+    assert_eq!(sum_volumes(&file).delivered, 35.0);
+}
+
+#[test]
+#[should_panic(expected = "the water is billed twice")]
+fn known_issue_a_claims_report_that_is_repeated_as_outage_water_on_an_empty_disk_is_billed_twice() {
+    let scenario = build_short_scenario(9, 4, 60.0).add_fault(FaultKind::WipeDisk, [VALVE.0], 70.0, 71.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    deliver_water(&mut simulation, VALVE, 20.0, Some(1.5));
+    simulation.run_until(80.0);
+    simulation
+        .report_delivery(VALVE, "at 20", 1.5, DeliveryTime::Age(Duration::from_secs(60)))
+        .unwrap()
+        .unwrap();
+    record_interval(&mut simulation, &file, 80.0, 179.0);
+    assert_eq!(sum_volumes(&file).delivered, 1.5, "the water is billed twice");
+}
+
+/// Device 7 is the only replica of the valve's report. Both are cut off for three hours, and the valve then stays off.
+#[test]
+fn a_report_that_a_cut_off_replica_has_held_for_hours_reaches_a_restarted_recorder_and_a_new_ledger() {
+    let mut simulation = Simulation::new(&build_short_scenario(9, 1, 600.0), 1).unwrap();
+    let (file, new_file) = (TemporaryLedger::new(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 30.0);
+    isolate_devices(&mut simulation, &[NodeId(7), VALVE], 10_900.0);
+    deliver_water(&mut simulation, VALVE, 30.0, Some(1.5));
+    simulation.inject_fault(&Fault::new(FaultKind::Crash, [VALVE.0], 500.0, Fault::NEVER_S)).unwrap();
+    record_interval(&mut simulation, &file, 10_250.0, 10_450.0);
+    record_interval(&mut simulation, &new_file, 10_450.0, 10_700.0);
+    record_interval(&mut simulation, &file, 11_000.0, 11_050.0);
+    record_interval(&mut simulation, &new_file, 11_050.0, 11_100.0);
+    let options = create_options(Grouping::Cycle, None);
+    let report =
+        export_csv(&mut new_file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
+    assert_eq!([sum_volumes(&file).delivered, report.earlier_volume], [1.5; 2]);
+}
+
+/// Records until `end_s`, while no holder supplies a round that binds a cycle from the second to the fifth, or a history.
+fn record_without_rounds(simulation: &mut Simulation, file: &TemporaryLedger, end_s: f64) {
+    let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
+        if key.region == Some(PartKey::HISTORY_REGION)
+            || (key.region.is_none() && (1..5).contains(&(key.cycle % 100)))
+        {
+            bytes.clear()
+        }
+    };
+    assert_eq!(simulation.get_first_cycle() % 100, 0);
+    let corrupt_holders = simulation.get_mesh().get_nodes().collect();
+    SimulatedAgent { simulation, node: NodeId(0), corrupt_holders, alter_part }
+        .record_until(&mut file.create_recorder(), end_s);
+}
+
+#[test]
+fn a_batch_is_billed_although_the_ledger_lacks_its_manifest_and_the_version_has_skipped_many_since() {
+    let scenario = build_fleet_scenario(8);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(85.0);
+    let total = deliver_fleet_water(&mut simulation);
+    simulation.run_until(150.0);
+    (0..40).for_each(|_| _ = simulation.plan_update(&scenario.deployment, &[]).unwrap());
+    simulation.submit_manifest(NodeId(0), 41).unwrap().unwrap();
+    assert!(simulation.wait_until(200.0, |simulation| simulation.get_manifest_version(NodeId(0)) == 41));
+    simulation.run_until(340.0);
+    let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
+        if key.region.is_none() || key.region == Some(PartKey::HISTORY_REGION) {
+            bytes.clear()
+        }
+    };
+    let (corrupt_holders, cycle) =
+        (simulation.get_mesh().get_nodes().collect(), simulation.get_first_cycle() + 1);
+    SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+        .record_until(&mut file.create_recorder(), 470.0);
+    let devices = file.open_ledger().read_unrecorded_cycle(cycle).unwrap();
+    assert!((devices.iter().map(|device| device.volumes.delivered).sum::<f64>() - total).abs() < 1e-9);
+}
+
+#[test]
+fn water_of_a_lost_round_is_billed_to_the_farm_of_a_manifest_that_no_recorded_round_has() {
+    let scenario = build_short_scenario(9, 10, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 30.0);
+    let mut deployment = scenario.deployment.clone();
+    for (version, farm, end_s) in [(2, "Second", 150.0), (3, "Third", 330.0)] {
+        deployment.devices[VALVE.to_index()].group = farm.into();
+        simulation.plan_update(&deployment, &[]).unwrap();
+        simulation.submit_manifest(NodeId(0), version).unwrap().unwrap();
+        simulation.run_until(end_s);
+        assert_eq!(simulation.get_manifest_version(VALVE), version);
+        if version == 2 {
+            deliver_water(&mut simulation, VALVE, end_s, Some(0.5));
+        }
+    }
+    record_without_rounds(&mut simulation, &file, 410.0);
+    assert_eq!(list_billed_fields(&file, "farm"), ["Second"]);
+}
