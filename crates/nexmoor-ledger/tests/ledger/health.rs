@@ -203,6 +203,7 @@ fn a_switch_makes_no_finished_cycle_late_and_is_the_cause_of_a_late_one() {
     agent.record_until(&mut recorder, 179.0);
     let finished = ledger.open_ledger().explain_cycle(first_cycle + 1).unwrap().unwrap();
     assert_eq!(finished.outcome, CycleOutcome::OnTime, "{finished:#?}");
+    assert!(finished.steps.iter().all(|step| step.sent_s <= finished.duration_s), "{finished:#?}");
     let delayed = explain_latest_cycle(&ledger.copy_and_alter("UPDATE cycles SET duration_s = 9"));
     assert!(delayed.cause.contains("under manifest 2") && !delayed.cause.contains("link 7"), "{delayed:#?}");
 }
