@@ -43,8 +43,8 @@ pub(super) struct LedgerReader {
     layout: Option<Arc<Layout>>,
     /// The cycle of `layout` that was read last.
     cached_cycle: Option<(CycleKey, Observation)>,
-    /// The assessments of the on-time history, by cycle, round, those counts and whether the cycle has a critical path.
-    cached_assessments: BTreeMap<(u64, u64, [u64; 2], bool), CycleAssessment>,
+    /// The assessments of the on-time history, by cycle, round, those counts and the bits of its settling time.
+    cached_assessments: BTreeMap<(u64, u64, [u64; 2], Option<u64>), CycleAssessment>,
     /// The proofs read every cycle's row, so they are repeated only for another history.
     cached_roundless_cycles: Option<(HistoryKey, Vec<Range<u64>>)>,
     health: HealthReader,
@@ -288,8 +288,12 @@ impl LedgerReader {
         let cached_assessments = std::mem::take(&mut self.cached_assessments);
         for row in self.ledger.list_cycles(time_s - history_s..time_s.next_up())? {
             let CycleRow { cycle, round, .. } = row;
-            let key =
-                (cycle, round, self.count_evidence(cycle)?, self.ledger.find_settling_time(cycle)?.is_some());
+            let key = (
+                cycle,
+                round,
+                self.count_evidence(cycle)?,
+                self.ledger.find_settling_time(cycle)?.map(f64::to_bits),
+            );
             let assessment = match cached_assessments.get(&key) {
                 Some(assessment) => *assessment,
                 None => self.ledger.assess_cycle(&row)?,
