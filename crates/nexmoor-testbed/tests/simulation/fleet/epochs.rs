@@ -304,17 +304,19 @@ fn check_moved_site(is_immediate: bool, replaced_disks: ReplacedDisks) {
     }) {
         add_fault(&mut simulation, FaultKind::WipeDisk, node.0, 1.0);
     }
-    simulation.run_for(0.5);
-    for (member, state) in
-        suspended.iter().zip(old_states).filter(|_| replaced_disks == ReplacedDisks::Outdated)
-    {
-        simulation.install_state(**member, state);
-    }
-    simulation.run_for(0.6);
+    simulation.run_for(1.1);
     deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
     simulation.plan_update(&deployment, &[]).unwrap();
     if is_immediate {
         restart_under_manifest(&mut simulation, 2, 0..60);
+        // An outdated disk that ran the first manifest again would learn its replacement.
+        for (member, state) in
+            suspended.iter().zip(old_states).filter(|_| replaced_disks == ReplacedDisks::Outdated)
+        {
+            add_fault(&mut simulation, FaultKind::Crash, member.0, 0.05);
+            simulation.run_for(0.001);
+            simulation.install_state(**member, state);
+        }
     } else {
         simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
     }
