@@ -2,7 +2,7 @@
 //!
 //! Invariant: an element gets its initial value only if the operator has reset its stage, or if no earlier table has had it.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use super::initial::create_series;
@@ -25,7 +25,7 @@ pub(crate) struct StateSources<'a> {
 }
 
 /// Moves the elements of `earlier` to the devices of `series` that hold their keys now. Returns whether `earlier` has
-/// every key of a [`Stateful`](crate::stage::Stateful) stage.
+/// every key that a [`Stateful`](crate::stage::Stateful) stage needs.
 fn move_elements(
     environment: &Environment,
     (stage_index, region): (usize, ZoneId),
@@ -33,20 +33,20 @@ fn move_elements(
     series: &mut Series,
 ) -> bool {
     let (mesh, stage) = (&*environment.mesh, environment.stages[stage_index].get_state());
-    let additive = stage.filter(|stage| stage.is_additive());
+    let is_summed = |key: u64| stage.is_some_and(|stage| stage.is_summed(key));
+    let former_keys = BTreeMap::from_iter(stage.into_iter().flat_map(|stage| stage.list_former_keys(mesh)));
     let mut values = BTreeMap::<u64, f64>::new();
     for (key, value) in earlier.iter().flat_map(|series| &series.devices).flatten() {
-        let sum = values.get(key).filter(|_| additive.is_some()).map_or(*value, |sum| sum + value);
-        values.insert(*key, sum);
+        let key = *former_keys.get(key).unwrap_or(key);
+        let sum = values.get(&key).filter(|_| is_summed(key)).map_or(*value, |sum| sum + value);
+        values.insert(key, sum);
     }
-    // The first device of the mesh that holds a key takes the whole sum.
-    let (mut keys, mut holders) = (BTreeSet::new(), BTreeSet::new());
-    for (stage, node) in
-        additive.into_iter().flat_map(|stage| mesh.get_nodes().map(move |node| (stage, node)))
-    {
-        let elements = stage.list_elements(mesh, node).into_iter();
-        holders
-            .extend(elements.filter(|element| keys.insert(element.key)).map(|element| (node, element.key)));
+    // The first element of the mesh with a key takes the whole sum.
+    let mut holders = BTreeMap::new();
+    for (stage, node) in stage.into_iter().flat_map(|stage| mesh.get_nodes().map(move |node| (stage, node))) {
+        for element in stage.list_elements(mesh, node).into_iter().filter(|element| is_summed(element.key)) {
+            holders.entry(element.key).or_insert(node);
+        }
     }
     for (node, elements) in mesh.get_zone_nodes(region).iter().zip(&mut series.devices) {
         // A stage's value may have another length than its initial one.
@@ -57,10 +57,12 @@ fn move_elements(
             *elements = keys.map_while(|key| Some((key, *values.get(&key)?))).collect();
         }
         for (key, value) in elements.iter_mut().filter(|(key, _)| values.contains_key(key)) {
-            *value = if additive.is_none() || holders.contains(&(*node, *key)) { values[key] } else { 0.0 };
+            let is_first = holders.get(key) == Some(node) && holders.remove(key).is_some();
+            *value = if is_first || !is_summed(*key) { values[key] } else { 0.0 };
         }
     }
-    stage.is_none() || series.devices.iter().flatten().all(|(key, _)| values.contains_key(key))
+    let mut keys = series.devices.iter().flatten().map(|(key, _)| *key);
+    stage.is_none_or(|stage| keys.all(|key| values.contains_key(&key) || stage.is_optional(key)))
 }
 
 /// Returns the state of the first table of `region`, or `None` if the workflow has no state. Without `sources`, every

@@ -46,11 +46,12 @@ pub(super) fn list_optional_stages(environment: &Environment, header: &RoundHead
     optional
 }
 
-/// Moves the sum of each key to its first element. The others stay 0, so that a batch need not carry them.
-fn merge_equal_keys(devices: &mut [Elements]) {
+/// Moves the sum of each summed key to its first element. The others stay 0, so that a batch need not carry them.
+fn merge_equal_keys(stage: &dyn Stateful, devices: &mut [Elements]) {
     let mut sums = BTreeMap::<u64, f64>::new();
     devices.iter().flatten().for_each(|(key, value)| *sums.entry(*key).or_default() += value);
-    devices.iter_mut().flatten().for_each(|(key, value)| *value = sums.remove(key).unwrap_or(0.0));
+    let elements = devices.iter_mut().flatten().filter(|(key, _)| stage.is_summed(*key));
+    elements.for_each(|(key, value)| *value = sums.remove(key).unwrap_or(0.0));
 }
 
 impl Evaluator {
@@ -178,8 +179,8 @@ impl FinishedRegion<'_> {
             self.advance_device(stage_index, *node, held.and_then(|series| series.devices.get(position)))
         });
         let mut devices: Vec<Elements> = devices.collect::<Option<_>>()?;
-        if stage.is_some_and(Stateful::is_additive) {
-            merge_equal_keys(&mut devices);
+        if let Some(stage) = stage.filter(|stage| stage.is_additive()) {
+            merge_equal_keys(stage, &mut devices);
         }
         Some(Series::new(spec, status, devices))
     }

@@ -122,6 +122,22 @@ pub trait Stateful: Send + Sync {
         false
     }
 
+    /// Returns whether a new manifest gives the sum of the elements with `key` to the first device that holds that key.
+    /// Otherwise those elements are copies of one value.
+    fn is_summed(&self, _key: u64) -> bool {
+        self.is_additive()
+    }
+
+    /// Returns whether the initial value is right for an element with `key` that an earlier state lacks, whatever its manifest.
+    fn is_optional(&self, _key: u64) -> bool {
+        false
+    }
+
+    /// Returns each key of an earlier `numerics_version` that has changed, with its present one.
+    fn list_former_keys(&self, _mesh: &Mesh) -> Vec<(u64, u64)> {
+        Vec::new()
+    }
+
     /// Returns the indexes of the stages that [`Self::compute_elements`] passes to [`FinishedDevice::evaluate_stage`].
     fn list_evaluated_stages(&self) -> Vec<usize> {
         Vec::new()

@@ -30,6 +30,11 @@ const STEP_ERROR_SHARE: f64 = 1e-6;
 const LEGACY_STEP_ERROR_SHARE: f64 = 1e-3;
 /// The bits that a stored value drops under `numerics_version` 2.
 const DROPPED_BIT_COUNT: u32 = 14;
+/// Added to a row, these are the keys of its deferred term and of its excess. The row itself is the key of its value.
+const DEFERRED_KEY: u64 = 1 << 32;
+const EXCESS_KEY: u64 = 2 << 32;
+/// The key of the deferred term of every copy row, which is 0.
+const UNUSED_KEY: u64 = 3 << 32;
 
 pub(super) struct Storage {
     /// The stage's index in the workflow.
@@ -214,6 +219,19 @@ impl System {
         self.get_device_rows(node).iter().copied().filter(|row| self.is_solution_row(*row))
     }
 
+    /// Returns the key of the deferred term of each row of `node`. With `is_by_row`, a transfer row has that of its well's row,
+    /// where the term has the same effect. Before `numerics_version` 3, it has one by its position, which a plan may change.
+    fn list_deferred_keys(&self, mesh: &Mesh, node: NodeId, is_by_row: bool) -> impl Iterator<Item = u64> {
+        let name = mesh.get_manifest().devices[node.to_index()].name.as_str();
+        self.get_device_rows(node).iter().enumerate().map(move |(index, row)| match *row {
+            row if row < self.get_original_row_count() => u64::from(row) | DEFERRED_KEY,
+            _ if !is_by_row => Digest::compute("appended row", &(name, index)).to_short(),
+            row if self.is_solution_row(row) => UNUSED_KEY,
+            // A transfer row follows the copy row of its well.
+            row => u64::from(self.get_original_row(row - 1)) | DEFERRED_KEY,
+        })
+    }
+
     fn get_excess_ranges(&self) -> Option<&ValidRanges> {
         self.storage.as_ref()?.excess_ranges.as_ref()
     }
@@ -302,14 +320,24 @@ impl Stateful for System {
         let find_initial = |row: u32| self.storage.as_ref()?.initial.get(row as usize).copied();
         let values =
             rows.map(|row| StateElement { key: row.into(), initial: find_initial(row).unwrap_or(0.0) });
-        let name = mesh.get_manifest().devices[node.to_index()].name.as_str();
-        let find_deferred_key = |(index, row): (usize, &u32)| match *row < self.get_original_row_count() {
-            true => u64::from(*row) | 1 << 32,
-            false => Digest::compute("appended row", &(name, index)).to_short(),
-        };
-        let deferred = self.get_device_rows(node).iter().enumerate().map(find_deferred_key);
-        let excesses = self.list_excess_rows(node).map(|row| u64::from(row) | 2 << 32);
+        let deferred = self.list_deferred_keys(mesh, node, mesh.get_policy().has_timed_state());
+        let excesses = self.list_excess_rows(node).map(|row| u64::from(row) | EXCESS_KEY);
         values.chain(deferred.chain(excesses).map(|key| StateElement { key, initial: 0.0 })).collect()
+    }
+
+    fn is_summed(&self, key: u64) -> bool {
+        (DEFERRED_KEY..EXCESS_KEY).contains(&key)
+    }
+
+    fn is_optional(&self, key: u64) -> bool {
+        key >= DEFERRED_KEY
+    }
+
+    fn list_former_keys(&self, mesh: &Mesh) -> Vec<(u64, u64)> {
+        let keys = mesh.get_nodes().filter(|_| mesh.get_policy().has_timed_state()).flat_map(|node| {
+            self.list_deferred_keys(mesh, node, false).zip(self.list_deferred_keys(mesh, node, true))
+        });
+        keys.filter(|(former, present)| former != present && *present != UNUSED_KEY).collect()
     }
 
     fn count_changing_elements(&self, _: &Mesh, node: NodeId) -> usize {

@@ -3,7 +3,7 @@
 //! A region's state is the sum of each group's shares since that reset. Input collection adds those up, so the
 //! balances take no phase, and the allocation reads them as further caps.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
@@ -24,6 +24,8 @@ use super::groups::parse_group;
 
 pub(super) const PROCESSOR: &str = "allotment";
 pub(super) const ALLOCATION_KEY: &str = "allocation";
+const USAGE_DOMAIN: &str = "allotment";
+const BALANCE_DOMAIN: &str = "previous balance";
 const GROUPS_KEY: &str = "groups";
 const EXPECTED_FORMAT: &str = "expected a list of [parameter name, [device name, ...], resets], each optionally followed \
     by the group's name and by the amount that it has used before the first cycle";
@@ -40,6 +42,14 @@ pub(super) struct Allotment {
     resets: Recurrence,
     name: String,
     initial_usage: f64,
+}
+
+impl Allotment {
+    /// Returns the key of the group's element of the kind `domain`.
+    fn compute_key(&self, mesh: &Mesh, domain: &'static str) -> u64 {
+        Digest::compute(domain, &mesh.get_manifest().workflow.parameters[self.parameter_index].name)
+            .to_short()
+    }
 }
 
 fn parse_allotment(mesh: &Mesh, setting: &Setting) -> Result<Allotment, String> {
@@ -99,6 +109,9 @@ struct Balances {
     device_groups: Vec<Vec<usize>>,
     /// Whether a stage reads the previous balances. They then follow each device's usages in its elements.
     stores_balances: bool,
+    /// The keys of the groups' usages, and those of their previous balances.
+    usage_keys: BTreeSet<u64>,
+    balance_keys: BTreeSet<u64>,
 }
 
 pub(in crate::reducers) fn build_allotment(
@@ -125,7 +138,17 @@ pub(in crate::reducers) fn build_allotment(
     let stage_index = workflow.find_stage_index(&spec.name).unwrap_or_default();
     let stores_balances =
         workflow.policy.has_timed_state() && workflow.list_previous_readers(stage_index).next().is_some();
-    Ok(Arc::new(Balances { stage_index, allocation_index, allotments, device_groups, stores_balances }))
+    let [usage_keys, balance_keys] = [USAGE_DOMAIN, BALANCE_DOMAIN]
+        .map(|domain| allotments.iter().map(|allotment| allotment.compute_key(mesh, domain)).collect());
+    Ok(Arc::new(Balances {
+        stage_index,
+        allocation_index,
+        allotments,
+        device_groups,
+        stores_balances,
+        usage_keys,
+        balance_keys,
+    }))
 }
 
 /// Returns the number of the period of `resets` in which `cycle` starts.
@@ -235,30 +258,22 @@ impl Survey for Balances {
 impl Stateful for Balances {
     fn list_elements(&self, mesh: &Mesh, node: NodeId) -> Vec<StateElement> {
         let create_element = |group: &usize| {
-            let Allotment { parameter_index, devices, initial_usage, .. } = &self.allotments[*group];
-            StateElement {
-                key: Digest::compute(
-                    "allotment",
-                    &mesh.get_manifest().workflow.parameters[*parameter_index].name,
-                )
-                .to_short(),
-                initial: if devices[0] == node.to_index() { *initial_usage } else { 0.0 },
-            }
+            let allotment = &self.allotments[*group];
+            let initial = if allotment.devices[0] == node.to_index() { allotment.initial_usage } else { 0.0 };
+            StateElement { key: allotment.compute_key(mesh, USAGE_DOMAIN), initial }
         };
-        // Only one device holds the key of a balance or of a recurrence, so its sum is that value.
         let create_balance = |group: &usize| {
-            let (manifest, allotment) = (mesh.get_manifest(), &self.allotments[*group]);
-            let parameter = &manifest.workflow.parameters[allotment.parameter_index];
-            let names = (&parameter.name, manifest.devices[node.to_index()].name.as_str());
+            let allotment = &self.allotments[*group];
+            let parameter = &mesh.get_manifest().workflow.parameters[allotment.parameter_index];
             let initial = (parameter.default.unwrap_or(0.0) - allotment.initial_usage).max(0.0);
-            StateElement { key: Digest::compute("previous balance", &names).to_short(), initial }
+            StateElement { key: allotment.compute_key(mesh, BALANCE_DOMAIN), initial }
         };
         let groups = self.device_groups[node.to_index()].iter();
         let balances = groups.clone().filter(|_| self.stores_balances).map(create_balance);
+        // Only one device holds the key of a recurrence, so its sum is that value.
         let recurrences = self.list_recurrence_groups(mesh, node).map(|group| {
-            let Allotment { parameter_index, resets, .. } = &self.allotments[group];
-            let name = &mesh.get_manifest().workflow.parameters[*parameter_index].name;
-            StateElement { key: Digest::compute("resets", name).to_short(), initial: resets.to_code() }
+            let allotment = &self.allotments[group];
+            StateElement { key: allotment.compute_key(mesh, "resets"), initial: allotment.resets.to_code() }
         });
         groups.map(create_element).chain(balances).chain(recurrences).collect()
     }
@@ -284,6 +299,14 @@ impl Stateful for Balances {
 
     fn is_additive(&self) -> bool {
         true
+    }
+
+    fn is_summed(&self, key: u64) -> bool {
+        !self.balance_keys.contains(&key)
+    }
+
+    fn is_optional(&self, key: u64) -> bool {
+        !self.usage_keys.contains(&key)
     }
 
     fn list_evaluated_stages(&self) -> Vec<usize> {

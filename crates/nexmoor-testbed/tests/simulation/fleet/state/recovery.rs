@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use nexmoor_core::delivery::{DeliveryTime, ReportError};
 use nexmoor_core::distribution::TransferMessage;
-use nexmoor_core::manifest::{Committee, Link, Setting, StageSpec};
+use nexmoor_core::manifest::{Committee, Link, Setting, SparseMatrix, StageSpec};
 use nexmoor_core::wire::Item;
 use nexmoor_core::{Agent, NodeId, Reason};
-use nexmoor_plan::{Deployment, NewEpoch};
+use nexmoor_plan::{Deployment, KeyRole, NewEpoch, RunningState};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 
 use super::super::{TransferFirmware, add_fault, add_link, add_partition, submit_update};
-use super::random_faults::{build_district, check_district, count_settled_devices, start_run};
+use super::random_faults::{BALANCE, build_district, check_district, count_settled_devices, start_run};
 use super::{ALLOCATION, GROUNDWATER, PERIOD_S, Run};
 use crate::schedules::drop_items;
 
@@ -460,6 +460,60 @@ fn an_epoch_defers_the_pumping_of_a_round_whose_heads_are_unfinished() {
     crash_devices(&mut run, &Vec::from_iter((0..DEVICE_COUNT as u32).map(NodeId)), 69.0);
     run.run_until(6, 1.0);
     check_epoch_during_phase(&deployment, run, 6);
+}
+
+/// Gives the row of each device's well to the device `offset` later, so that any offset but 0 appends rows for every well.
+fn move_rows(mut deployment: Deployment, offset: usize) -> Deployment {
+    let count = deployment.devices.len();
+    let wells =
+        SparseMatrix::from_entries(count, (0..count as u32).map(|index| (index, index, 1.0)).collect());
+    let row_devices = (0..count).map(|row| ((row + offset) % count) as f64).collect();
+    let settings = &mut deployment.workflow.stages[GROUNDWATER].settings;
+    settings.insert("wells".into(), Setting::Matrix(wells.into()));
+    settings.insert("row_devices".into(), Setting::Vector(row_devices));
+    deployment
+}
+
+#[test]
+fn a_plan_that_moves_rows_keeps_their_deferred_pumping() {
+    let [first, second] = [1, 0].map(|offset| move_rows(build_dense_district(24, "direct"), offset));
+    let mut run = start_district(&first);
+    run.run_until(4, 50.0);
+    crash_devices(&mut run, &Vec::from_iter((0..24).map(NodeId)), 69.0);
+    run.run_until(6, 1.0);
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(6, 15.0);
+    run.deferred_cycle = Some(6);
+    submit_epoch(&mut run, &second, &[]);
+    assert_state_continues(&mut run, "direct", 10, 24);
+}
+
+/// The backup lacks a plan that has moved the rows and a valve, and so has had other deferred terms and previous balances.
+#[test]
+fn a_rotation_from_an_outdated_backup_keeps_the_heads_and_the_balances() {
+    let mut first = move_rows(build_dense_district(24, "direct"), 1);
+    let settings = &mut first.workflow.stages[ALLOCATION].settings;
+    settings.insert("curtail.by".into(), Setting::Text("previous.balance".into()));
+    settings.insert("previous".into(), Setting::List(vec![Setting::Text("balance".into())]));
+    let mut second = move_rows(first.clone(), 0);
+    let Some(Setting::List(groups)) = second.workflow.stages[BALANCE].settings.get_mut("groups") else {
+        panic!()
+    };
+    let [Setting::List(source), Setting::List(target), _] = &mut groups[..] else { panic!() };
+    let (Setting::List(source), Setting::List(target)) = (&mut source[1], &mut target[1]) else { panic!() };
+    target.extend(source.pop());
+    let mut run = start_district(&first);
+    let backup = run.simulation.get_running_plan(NodeId(0));
+    submit_update(&mut run.simulation, &second, 0);
+    run.run_until(3, 30.0);
+    let manifest = run.simulation.get_running_plan(NodeId(0)).mesh.get_manifest().clone();
+    assert_eq!(manifest.version, 2);
+    let running = RunningState { manifest: Some(manifest), ..RunningState::default() };
+    let plan = run.simulation.plan_key_rotation(&backup, KeyRole::Operator, running).unwrap();
+    run.simulation.submit_plan(NodeId(0), &plan, Default::default()).unwrap().unwrap();
+    run.run_until(6, 50.0);
+    assert_eq!(run.simulation.get_manifest_version(NodeId(0)), plan.mesh.get_manifest().version);
+    assert_eq!([ALLOCATION, GROUNDWATER, BALANCE].map(|index| run.list_binding_reasons(index)), [[None]; 3]);
 }
 
 #[test]
