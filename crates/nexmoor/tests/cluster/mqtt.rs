@@ -46,6 +46,10 @@ impl Broker {
     /// The address is specific to the process, and `first_port` to the test and below the ephemeral range. So no other
     /// socket takes a port while the broker is stopped.
     pub fn start(first_port: u16) -> Option<Self> {
+        Self::start_with_settings(first_port, "")
+    }
+
+    fn start_with_settings(first_port: u16, settings: &str) -> Option<Self> {
         let search_path = format!("{}:/usr/sbin", std::env::var("PATH").unwrap_or_default());
         let mut candidates = std::env::split_paths(&search_path).map(|directory| directory.join("mosquitto"));
         let Some(program) = candidates.find(|path| path.is_file()) else {
@@ -64,7 +68,7 @@ impl Broker {
         fs::write(directory.path().join("password"), format!("{}\n", LOGIN[1])).unwrap();
         // `user root` keeps a broker that root has started from switching to a user without access to the directory.
         let configuration = format!(
-            "user root\nlog_dest none\npassword_file users\npersistence true\nmax_queued_messages 100000\n\
+            "{settings}user root\nlog_dest none\npassword_file users\npersistence true\nmax_queued_messages 100000\n\
              listener {port} {host}\nlistener {} {host}\ncertfile broker.pem\nkeyfile broker.key\n",
             port + 1
         );
@@ -316,11 +320,7 @@ fn an_invalid_url_a_refused_login_and_an_untrusted_certificate_are_errors() {
 
 #[test]
 fn a_message_above_the_size_limit_of_the_broker_is_truncated_and_blocks_no_other() {
-    let Some(mut broker) = Broker::start(18_400) else { return };
-    broker.stop_process();
-    let path = broker.get_path("mosquitto.conf");
-    fs::write(&path, format!("max_packet_size 1000\n{}", fs::read_to_string(&path).unwrap())).unwrap();
-    broker.start_process();
+    let Some(broker) = Broker::start_with_settings(18_400, "max_packet_size 1000\n") else { return };
     let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.copy_fixture());
     let statement = "UPDATE devices SET state = 'absent', farm = printf('%.100c', 'f')";
     rusqlite::Connection::open(ledger).unwrap().execute(statement, []).unwrap();
