@@ -36,7 +36,7 @@ With the site's certificate, 4,000 devices took 17.5 to 22.4 s and 5.5 bytes, on
 
 ## Catching up is still too slow
 
-The aim is a day of 4,000 valves within an hour. This is by count, and nothing was changed for it.
+The aim is a day of 4,000 valves within an hour. This was the count before [the present design](catch-up.md).
 
 | what a recorder needs in that hour | today | least |
 | --- | --- | --- |
@@ -50,4 +50,4 @@ But both replicas would then list different ids for the same rows, so the index 
 
 ## Rounds still expire
 
-A round that no recorder fetches within 90 minutes is lost, while its reported water is billed. Its holders could keep about a day in their 2 MiB. But a day of rounds is 16 MB at 4,000 devices, or over four hours of the recorder's whole pace, so it would multiply the time above. It was not changed.
+A round that no recorder fetches within 90 minutes is lost, while its reported water is billed. Its holders could keep about a day in their 2 MiB. But a day of rounds is 16 MB at 4,000 devices, or over four hours of the recorder's whole pace, so it would multiply the time above. They [last 72 hours](../bugs/ledger/K7.md) since the old rounds come last.

@@ -29,3 +29,5 @@ A device without any link has one disk in every design. It replies 200 with `is_
 ## What it costs
 
 One more append to the flash for each report, at the neighbor, and 2 kB more that a device sends in a cycle. A plain report waits for two writes and a round trip.
+
+With 4,000 valves on `wisun` and `cortex_a`, the binding rounds of cycles 1 to 12 took 19.9 s on average without the copies, and 19.7 s with them. That is one seed, and each valve reports at a random time, so only a thirtieth report at the cycle's end. A fleet whose valves all close then has not been measured.
