@@ -117,12 +117,10 @@ fn an_overdue_record_goes_to_a_member_that_may_stand_in() {
 
 /// `journal/decisions/fault-search.md` describes each seed.
 #[test]
-#[should_panic(expected = "settles late")]
-fn known_issue_some_seeds_with_corrupt_firmware_settle_late() {
+fn the_traced_seeds_with_corrupt_firmware_keep_every_promise() {
     for seed in [1_300_479, 1_303_345, 1_405_783, 1_405_894] {
         if let Err(failure) = check_seed(seed, MeshSize::Small) {
-            assert!(failure.kind.is_liveness(), "seed {seed}: {failure}");
-            panic!("seed {seed} settles late: {failure}");
+            panic!("seed {seed}: {failure}");
         }
     }
 }
