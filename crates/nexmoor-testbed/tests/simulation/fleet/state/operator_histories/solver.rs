@@ -41,6 +41,8 @@ pub struct RoundLog(Vec<BindingRound>);
 struct State {
     district: District,
     usages: [f64; 3],
+    /// The cycle of the last round that it includes.
+    cycle: Option<u64>,
 }
 
 /// Returns the heads after one backward Euler step of `length_s` with `shares`, by Gauss-Seidel sweeps.
@@ -75,7 +77,8 @@ impl BindingRound {
     /// Returns the state after this round if the `uncounted` devices get no water, or an answer that contradicts that.
     fn advance_state(&self, mut state: State, uncounted: &[NodeId]) -> Result<State, String> {
         let workflow = &self.mesh.get_manifest().workflow;
-        let State { district, usages } = &mut state;
+        state.cycle = Some(self.cycle);
+        let State { district, usages, .. } = &mut state;
         district.balances =
             [0, 1, 2].map(|farm| (workflow.parameters[1 + farm].default.unwrap() - usages[farm]).max(0.0));
         let has_curtailment = workflow.stages[ALLOCATION].settings.contains_key("curtail.by");
@@ -175,7 +178,7 @@ impl RoundLog {
     pub fn check_answers(&self, suspensions: &BTreeSet<Vec<NodeId>>) {
         let heads = vec![INITIAL_HEAD; self.0[0].mesh.get_node_count()];
         let district = District { bound_heads: heads.clone(), heads, balances: [0.0; 3] };
-        let initial = State { district, usages: [0.0; 3] };
+        let initial = State { district, usages: [0.0; 3], cycle: None };
         let (mut states, mut previous, mut state_version) = (vec![initial.clone()], None::<&BindingRound>, 0);
         for round in &self.0 {
             if round.is_known && round.get_state_version() > state_version {
@@ -190,14 +193,19 @@ impl RoundLog {
             }
             let mut results = Vec::new();
             for mut state in states {
-                previous.inspect(|previous| round.skip_cycles(&mut state, previous.cycle));
+                // Without a decision, the next round skips this cycle, by a schedule that may give it another length.
+                results.extend((!round.is_known).then(|| Ok(state.clone())));
+                if let Some(cycle) = state.cycle {
+                    round.skip_cycles(&mut state, cycle);
+                }
                 results.extend(round.list_successors(&state, suspensions));
             }
             states = Vec::new();
             for state in results.iter().flatten() {
                 states.extend((!states.contains(state)).then(|| state.clone()));
             }
-            assert!(!states.is_empty(), "cycle {}: {:?}", round.cycle, results[0]);
+            let errors = BTreeSet::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+            assert!(!states.is_empty(), "cycle {}: {errors:#?}", round.cycle);
             previous = Some(round);
         }
     }
