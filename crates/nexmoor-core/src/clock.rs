@@ -138,6 +138,16 @@ fn has_unconfirmed_gap(runtime: &Runtime, cycle: u64) -> bool {
         && find_latest_binding_cycle(runtime).is_some_and(|latest| cycle > latest.saturating_add(1))
 }
 
+/// Returns whether a vote for a summary [waits for a poll](poll_pending_check), since its time selects the cycle of a state
+/// and the mesh time is in doubt: it has jumped, skips cycles or precedes the latest bound one.
+pub(crate) fn poll_state_time_check(runtime: &mut Runtime) -> bool {
+    let cycle = runtime.environment.get_cycle_position().cycle;
+    let is_doubtful = runtime.clock_checks.has_jumped
+        || has_unconfirmed_gap(runtime, cycle)
+        || find_latest_binding_cycle(runtime) > Some(cycle);
+    runtime.environment.mesh.get_manifest().workflow.has_state() && is_doubtful && poll_pending_check(runtime)
+}
+
 fn is_cycle_proven(runtime: &Runtime, cycle: u64) -> bool {
     runtime.clock_checks.bound.is_some_and(|bound| bound.has_reached_cycle(&runtime.environment, cycle))
 }

@@ -21,3 +21,6 @@ until the next one. The agent now keeps the replaced readings in memory until th
 | The sites replace the value. | That closes it, but a region's table then needs the previous mean, and a ledger must recompute the replacement. It is the fix to try. |
 
 **Tests.** `an_ignored_reading_does_not_count_after_a_restart` and `a_wiped_device_replaces_an_ignored_reading_after_its_first_round` fail without the fix. `known_issue_the_first_round_of_a_wiped_device_counts_an_ignored_reading` shows the rest.
+
+**A third option, also not built.** A wiped device's record is admitted only after its leader's hint, which could tell it to withhold its input until it knows the mean. Its round would then miss the reading's other fields.
+A device that never settles a mean would withhold its input for good, and a corrupt leader could cause that. The hint cannot carry the mean either, since one corrupt member would then choose an honest device's input.

@@ -14,6 +14,6 @@ No fault had touched those records. One of the runs also listed 11 working devic
 | An outcome confirms the batches of a window's poll only if its inputs were fixed after that window. A further poll of the same cycle confirms only the records that it lists. | `a_round_that_is_decided_during_the_poll_confirms_none_of_its_batches` |
 | A batch with a further reading of the cycle is repeated until it is confirmed, also if the earlier reading has left before the poll. A new poll puts each such reading into its own batch too, which could otherwise overtake it. | `the_batch_that_ends_a_new_poll_holds_each_unconfirmed_further_reading` |
 
-The three runs now count every reading and take 6 s.
+The three runs now count every reading and take 6 s. In 122 further runs of that search, every reading of the window counted.
 
 **Cost.** One confirmation for an early batch with a further reading. A cycle with one reading for each device and no other round sends the same messages as before.

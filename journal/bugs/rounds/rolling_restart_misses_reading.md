@@ -22,5 +22,6 @@ With two readings in a window, the same search then found [a third cause](decisi
 **A lead that did not repeat.** A tester saw 20 devices miss the binding round when they returned at the start of its window. In 80 simulated runs, 19 of 60 devices returned from a crash or a partition within 4 s of that start, and every reading of the window counted.
 
 **Cost.** A restart of a collecting leader after its early batch has the shard polled again: the traced round took 13 s instead of 4 s. An unsolicited record without a new input or boot takes about 7 further bytes. The tag is part of link version 6.
+`mixed` with 250 devices on Wi-SUN, seeds 71001 to 71012, had 96.6% timely answers with these fixes and [those of the quorum](earlier_records_count_as_presence.md), and 95.4% before. Three seeds differed: one fell from 95% to 85%, and two rose from 86% to 100% and from 61% to 77%.
 
 **Still open.** A further reading whose own record is delayed past the poll [leaves its device present](second_reading_lost.md#still-open). Its leader gets the same messages as from a device with one reading. Only a record of every device after the window would tell them apart, and both attempts at that cost cycles.

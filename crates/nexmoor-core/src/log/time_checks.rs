@@ -75,19 +75,27 @@ pub(super) fn build_batch_clock(runtime: &Runtime, time_s: u64) -> Option<BatchC
     })
 }
 
-/// Returns whether `time_s` would void the earlier dates, now or in a later round, although this device's mesh time
+/// Returns whether `time_s` would void the earlier dates, although this device's mesh time
 /// gives no reason for that. So neither a corrupt leader nor an area of wrong clocks can expire all inputs.
 fn forces_reset(runtime: &Runtime, time_s: u64) -> bool {
     let (own_s, tolerance_s) =
         (runtime.environment.get_mesh_time().as_secs(), get_signing_tolerance_s(runtime));
     let clock = build_input_clock(runtime);
-    time_s > own_s + tolerance_s * 3 / 2
-        || (clock.has_gone_back(time_s) && !clock.has_gone_back(own_s.saturating_sub(tolerance_s / 2)))
+    clock.has_gone_back(time_s) && !clock.has_gone_back(own_s.saturating_sub(tolerance_s / 2))
+}
+
+/// Returns whether `time_s` lies so far ahead that it would expire inputs or advance a state, or void them when the next
+/// round goes back. No delay explains such a time.
+fn is_ahead(runtime: &Runtime, time_s: u64) -> bool {
+    let (environment, workflow) = (&runtime.environment, &runtime.environment.mesh.get_manifest().workflow);
+    (workflow.policy.max_input_age.is_some() || workflow.has_state())
+        && time_s > environment.get_mesh_time().as_secs() + get_signing_tolerance_s(runtime) * 3 / 2
 }
 
 /// Returns whether a summary from `read_s` may be used now. `tolerance` grows from its author to those that use it.
 pub(crate) fn is_recent(runtime: &Runtime, read_s: u64, tolerance: u32) -> bool {
     Duration::from_secs(get_time_error_s(runtime, read_s)) <= get_error_limit(runtime) * tolerance
+        && !is_ahead(runtime, read_s)
         && !(runtime.environment.mesh.get_policy().max_input_age.is_some() && forces_reset(runtime, read_s))
 }
 

@@ -361,6 +361,46 @@ fn known_issue_cycles_that_repeat_after_a_backward_step_have_no_binding_round() 
     assert_ne!(run.run_cycles(2)[0], Some(Reason::NoRound), "no binding round in a repeated cycle");
 }
 
+#[test]
+fn a_site_that_boots_with_wrong_clocks_gives_no_round_its_time() {
+    // Without its clock polls, the site signs a wrong time, and the root has to refuse it.
+    for (offset_s, has_polls) in [(2.5 * PERIOD_S, true), (-2.0 * PERIOD_S, true), (2.5 * PERIOD_S, false)] {
+        let mut workflow = build_district("never", 0.0).workflow;
+        workflow.stages.remove(GROUNDWATER);
+        workflow.policy.region_size = 24;
+        let edges = (0..24).flat_map(|index| [1, 2].map(|step| (index, (index + step) % 24)));
+        let mut run = Run::new(&Deployment::from_edges(24, edges, workflow));
+        let simulation = &mut run.simulation;
+        simulation.run_until(25.0);
+        let site = simulation.get_mesh().get_first_configuration().regions[0].0[1].members.clone();
+        let (nodes, round) = (list_devices(simulation), simulation.get_status(NodeId(0)).unwrap().round);
+        inject_fault(simulation, FaultKind::Crash, &nodes, 1.0);
+        step_clocks(simulation, &site, offset_s);
+        simulation.run_for(1.001);
+        if !has_polls {
+            super::drop_clock_polls(simulation);
+        }
+        simulation.submit_input(NodeId(12), &[0.0, 3.0, 0.25]).unwrap();
+        let find_new_answer = |mesh: &Simulation| {
+            mesh.get_agent(NodeId(0))
+                .unwrap()
+                .get_answers()
+                .first()
+                .filter(|answer| answer.round > round)
+                .cloned()
+        };
+        let has_answer = simulation.wait_until(30.0, |mesh| find_new_answer(mesh).is_some());
+        assert!(has_answer || !has_polls, "offset_s {offset_s}: no round");
+        let time_s = simulation.get_unix_time().as_secs();
+        let fixed_s =
+            find_new_answer(simulation).map_or(time_s, |answer| answer.inputs_fixed_at.unwrap().as_secs());
+        assert!(
+            fixed_s.abs_diff(time_s) <= 30,
+            "offset_s {offset_s}, has_polls {has_polls}: {fixed_s} at {time_s}"
+        );
+    }
+}
+
 /// The council has prepared the round within its cycle, so it has to commit it. No valve can claim that water, and the
 /// heads and the balance still follow it.
 #[test]
