@@ -83,6 +83,8 @@ pub(crate) struct ClockChecks {
     has_polled: bool,
     /// Whether that median has jumped since.
     has_jumped: bool,
+    /// Whether it has jumped since the latest poll with a result.
+    is_jump_unconfirmed: bool,
     /// Whether the log has bound a cycle while the mesh time was in it, which confirms that time as well as a poll.
     has_matched_log: bool,
     /// The result of the latest poll, as a Unix time minus the monotonic time.
@@ -102,6 +104,22 @@ pub(crate) fn is_time_checked(runtime: &Runtime) -> bool {
         .is_some_and(|polled_us| polled_us.abs_diff(offset_us) <= 3 * CLOCK_TOLERANCE_US)
 }
 
+/// Returns whether the mesh time has jumped in this boot to a time that no poll has confirmed.
+pub(crate) fn has_unconfirmed_jump(runtime: &Runtime) -> bool {
+    runtime.clock_checks.is_jump_unconfirmed && !is_time_checked(runtime)
+}
+
+/// Without replicas, an answer to a poll states its time. Returns whether that time [waits for a poll](poll_pending_check)
+/// after a jump. A failed poll is repeated.
+pub(crate) fn poll_answer_time_check(runtime: &mut Runtime) -> bool {
+    let needs_poll =
+        runtime.environment.mesh.get_policy().input_replicas == 0 && has_unconfirmed_jump(runtime);
+    if needs_poll {
+        request_time_check(runtime);
+    }
+    needs_poll && poll_pending_check(runtime)
+}
+
 /// Requests a poll unless the mesh time is checked. The device may lie so deep in an area of wrong clocks that no neighbor
 /// has disagreed yet.
 pub(crate) fn request_time_check(runtime: &mut Runtime) {
@@ -116,7 +134,7 @@ pub(crate) fn poll_time_check(runtime: &mut Runtime) -> bool {
 }
 
 /// Returns whether the mesh time waits for a poll, and requests that. A failed poll ends the wait.
-pub(crate) fn poll_pending_check(runtime: &mut Runtime) -> bool {
+fn poll_pending_check(runtime: &mut Runtime) -> bool {
     let ClockChecks { has_polled, has_jumped, polled_offset_us, .. } = runtime.clock_checks;
     let has_failed = has_polled && !has_jumped && polled_offset_us.is_none();
     let needs_poll = !is_time_checked(runtime) && !has_failed;
@@ -238,6 +256,7 @@ impl Clock {
         let has_jumped = previous_us != 0 && previous_us.abs_diff(offset_us) > 3 * CLOCK_TOLERANCE_US;
         if has_jumped {
             (clock_checks.has_jumped, clock_checks.bound, self.prover) = (true, None, TimeProver::default());
+            clock_checks.is_jump_unconfirmed = true;
         }
         // Too few neighbors answer to outvote a step of this device's own clock. While they confirm the former mesh time,
         // that holds until a poll has replaced it.
@@ -423,8 +442,12 @@ impl Clock {
             self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
             (self.poll, environment.is_clock_poll_requested) = (None, is_imprecise);
             environment.request_pass();
-            runtime.clock_checks =
-                ClockChecks { has_polled: true, polled_offset_us: median_us, ..ClockChecks::default() };
+            runtime.clock_checks = ClockChecks {
+                has_polled: true,
+                is_jump_unconfirmed: runtime.clock_checks.is_jump_unconfirmed && median_us.is_none(),
+                polled_offset_us: median_us,
+                ..ClockChecks::default()
+            };
         }
     }
 }

@@ -26,10 +26,14 @@ The site could detect that if a poll carried a value that its members certify on
 
 **Cause.** A device stated its mesh time as evidence, whether or not anything had confirmed it.
 
-**Fix.** Without replicas, a device checks its clock after its start and after each jump, and answers a poll once that check has ended. After a failed check its answer states no time, so a further round binds the cycle, as for a clock that is behind.
+**Fix.** Without replicas, a device checks its clock after each jump, and answers a poll once that check has ended. After a failed check its answer states no time, so a further round binds the cycle, as for a clock that is behind.
 
-**Not chosen.** The site could discard a time that is ahead of its own. The attacker only has to hold the answer until that time has passed, so that misses every lead below a period. Doubting a clock only after a jump misses a device that starts in an area of wrong clocks.
+**Not chosen.** The site could discard a time that is ahead of its own. The attacker only has to hold the answer until that time has passed, so that misses every lead below a period.
 
-**Cost.** Without replicas, one clock poll by each device after its start, which its first answer waits for. We have not measured that in a large mesh.
+**Failed attempt.** The first form also checked every clock after its start. Around a manifest switch, a device then answered without a time, probably because its poll had failed. The new log's first round had no earlier one to bound that time, so it was dated 1970 and overdue (`a_new_device_acknowledges_nothing_before_the_switch`).
+
+**Still open.** A device that starts in an area of clocks that are ahead sees no jump, and can still be polled early until its mesh time is corrected. That case has no test.
+
+**Cost.** Without replicas, one clock poll by each device after a jump, which its next answer waits for.
 
 **Test.** `an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle`, which was expected to fail before.
