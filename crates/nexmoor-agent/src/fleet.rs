@@ -332,6 +332,14 @@ pub(crate) enum StoreOutcome {
     Rewritten(io::Result<()>),
 }
 
+/// The latest accepted manifest, if its write has failed.
+struct UnwrittenManifest {
+    signed: Arc<SignedManifest>,
+    /// The error of the first write.
+    cause: String,
+    retry_time: Instant,
+}
+
 pub(crate) struct Fleet {
     identity: DeviceIdentity,
     registry: Registry,
@@ -345,8 +353,7 @@ pub(crate) struct Fleet {
     /// Holds at most one task, so that an older manifest never overwrites a newer one.
     writes: JoinSet<StoreOutcome>,
     stored: Option<RunnableManifest>,
-    /// The latest accepted manifest if its write has failed, and when that is repeated.
-    unwritten: Option<(Arc<SignedManifest>, Instant)>,
+    unwritten: Option<UnwrittenManifest>,
     /// The version of a received manifest that was not stored, and the cause.
     failure: Option<(u32, String)>,
     /// A received manifest that waits for the end of a bound cycle. Waiting in `writes` would block a client's correction.
@@ -412,6 +419,11 @@ impl Fleet {
     /// Returns the mesh of the manifest that is stored and not yet running.
     pub fn get_pending_mesh(&self) -> Option<&Mesh> {
         self.stored.as_ref().map(|manifest| &*manifest.mesh)
+    }
+
+    /// Returns why the newest manifest is only in memory, if it is.
+    pub fn get_write_error(&self) -> Option<String> {
+        self.unwritten.as_ref().map(|unwritten| unwritten.cause.clone())
     }
 
     /// Returns the newer of the installed and the stored manifest, and the damage if one of the two is unreadable.
@@ -630,6 +642,10 @@ impl Driver {
                 );
             }
             Ok(true) => drop(reply.send(Err(StoreError::Busy))),
+            // The running manifest is not durable, and its write is repeated anyway.
+            Ok(false) if let Some(unwritten) = &self.fleet.unwritten => {
+                drop(reply.send(Err(io::Error::other(unwritten.cause.clone()).into())))
+            }
             _ => {
                 let result = self.agent.accept_manifest(self.get_now(), Arc::new(signed));
                 drop(reply.send(result.map_err(Into::into)));
@@ -652,7 +668,7 @@ impl Driver {
             // The next cycle must not be bound during the write.
             self.agent.abandon_council(now, signed.get_header());
             self.fleet.start_write(&self.agent, now, signed, None, None, Duration::ZERO);
-        } else if let Some((signed, retry_time)) = &mut self.fleet.unwritten
+        } else if let Some(UnwrittenManifest { signed, retry_time, .. }) = &mut self.fleet.unwritten
             && *retry_time <= now
         {
             *retry_time = now + RETRY_INTERVAL;
@@ -672,8 +688,11 @@ impl Driver {
         let result = result.and_then(|(manifest, write_result)| {
             self.agent.accept_manifest(self.get_now(), signed.clone())?;
             (self.fleet.stored, self.fleet.failure) = (Some(manifest), None);
-            self.fleet.unwritten =
-                write_result.is_err().then(|| (signed.clone(), self.get_now() + RETRY_INTERVAL));
+            self.fleet.unwritten = write_result.as_ref().err().map(|cause| UnwrittenManifest {
+                signed: signed.clone(),
+                cause: cause.to_string(),
+                retry_time: self.get_now() + RETRY_INTERVAL,
+            });
             match write_result {
                 Ok(()) => info!(version, "manifest stored"),
                 Err(cause) => {

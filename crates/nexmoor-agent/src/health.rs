@@ -14,10 +14,11 @@ use crate::types::{Problem, StatusReport, UpgradeReport};
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The problems that a device reports, and their meanings. The others concern the whole mesh, or show in its links.
-const REPORTED_PROBLEMS: [(&str, &str); 21] = [
+const REPORTED_PROBLEMS: [(&str, &str); 22] = [
     ("write_failed", "its data directory cannot be written"),
     ("storage_damaged", "its stored state was damaged at the start"),
     ("update_failed", "it cannot switch to the new manifest"),
+    ("manifest_not_stored", "its manifest is only in memory"),
     ("release_refused", "a staged release cannot run on it"),
     ("airtime_exhausted", "it has used up its airtime budget"),
     ("neighbor_unresolved", "a neighbor has no usable address"),

@@ -206,6 +206,16 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             "Free disk space, make the directory writable or replace the disk.",
         );
     }
+    if let Some(error) = &status.storage.manifest_write_error {
+        add_problem(
+            "manifest_not_stored",
+            format!(
+                "The newest manifest is only in memory, so after a restart the device has to fetch it over the links of an \
+                 earlier one: {error}."
+            ),
+            "Free disk space, make the directory writable or replace the disk.",
+        );
+    }
     if let Some(damage) = &status.storage.damage {
         add_problem(
             "storage_damaged",
@@ -217,7 +227,7 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
         add_problem(
             "update_failed",
             format!("The device cannot switch to manifest version {version}: {error}."),
-            "Make the data directory writable, give the device its new address, or install a release that has the \
+            "Give the device its new address, or install a release that has the \
              workflow's processors. If the plan is at fault, submit a corrected one with a higher version.",
         );
     }

@@ -21,7 +21,7 @@ use crate::operator_values::{find_value_problems, report_operator_values};
 use crate::problems::{find_absence_problem, find_problems};
 use crate::types::{
     CommitteeReport, CommitteeRole, DeviceHealthReport, MeshReport, NeighborReport, StatusReport,
-    WaitOptions, WorkflowReport,
+    StorageReport, WaitOptions, WorkflowReport,
 };
 
 pub(super) fn build_routes() -> Routes {
@@ -123,7 +123,10 @@ pub(crate) fn report_status(driver: &Driver) -> StatusReport {
         pending_bytes: status.pending_bytes,
         is_airtime_exhausted: status.pending_bytes > 0
             && status.neighbors.iter().any(|neighbor| neighbor.link.is_budget_exhausted),
-        storage: driver.storage.clone(),
+        storage: StorageReport {
+            manifest_write_error: driver.fleet.get_write_error(),
+            ..driver.storage.clone()
+        },
         answers: report_answers(driver, report_answer),
         problems: Vec::new(),
         mesh_problems: Vec::from_iter(latest_answer.and_then(|answer| find_absence_problem(mesh, answer))),

@@ -234,6 +234,8 @@ pub struct StorageReport {
     pub write_error: Option<String>,
     /// What was found damaged when the agent started.
     pub damage: Option<String>,
+    /// Why the newest manifest is only in memory, or null if it is durable.
+    pub manifest_write_error: Option<String>,
 }
 
 /// One fault, with what to do about it.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use crate::harness::{TestMesh, assert_settled};
+use crate::harness::{TestMesh, assert_settled, has_problem};
 
 const INPUT: &str = r#"{"moisture": 0.5}"#;
 
@@ -47,7 +47,12 @@ async fn an_agent_that_cannot_store_a_manifest_runs_it_and_stores_it_later() {
     agents[3] = mesh.start_device("device3");
     agents[3].wait_for_status(|status| status.manifest_version == 2).await;
     assert_settled(&agents[3].wait_for_fresh_answer().await, 0.5, 1);
+    assert!(has_problem(&agents[3].client.get_status().await.unwrap(), "manifest_not_stored"));
+    let update = format!("update-manifest plan --agent {}", agents[3].address);
+    mesh.run_checked(&update, 1, "the data directory cannot be written");
 
     fs::remove_dir(mesh.get_path("device3/data/manifest.new")).unwrap();
-    agents[3].wait_for_status(|_| mesh.get_path("device3/data/manifest.bin").exists()).await;
+    agents[3].wait_for_status(|status| !has_problem(status, "manifest_not_stored")).await;
+    assert!(mesh.get_path("device3/data/manifest.bin").exists());
+    mesh.run_checked(&update, 0, "runs manifest version 2");
 }
