@@ -28,7 +28,7 @@ const REPORTED_PROBLEMS: [(&str, &str); 22] = [
     ("neighbor_manifest_conflict", "a neighbor runs another manifest with the same version"),
     ("neighbor_loses_long_frames", "a link loses long frames"),
     ("neighbor_corrupt", "a neighbor sends corrupt data"),
-    ("input_superseded", "its data directory was an old copy"),
+    ("input_superseded", "its data directory was empty, damaged or an old copy"),
     ("input_refused", "its latest input was refused"),
     ("input_conflict", "its input conflicts with the one in the mesh"),
     ("input_dropped", "its input does not fit the running manifest"),

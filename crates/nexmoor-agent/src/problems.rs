@@ -120,7 +120,7 @@ fn find_input_problems(
     if faults.is_superseded {
         add_problem(
             "input_superseded",
-            "The data directory was an old copy, so the later input in the mesh has replaced its input."
+            "The data directory was empty, damaged or an old copy, so the acknowledged input in the mesh has replaced its input."
                 .into(),
             "Submit the current input again.",
         );

@@ -9,3 +9,5 @@ After a restart with such a state the device abstains until it has fetched the m
 
 **Tests.** `a_relay_that_cannot_store_the_manifest_keeps_the_mesh_connected`, and on agent processes `an_agent_that_cannot_store_a_manifest_runs_it_and_stores_it_later`.
 `a_device_that_cannot_store_the_manifest_fetches_it_after_each_restart` replaces the test that expected the former rule. The endurance test now counts a full disk as a relay.
+
+**What remains.** After a restart the device needs a neighbor that holds the manifest. [Its status says so](manifest_in_memory_called_stored.md).

@@ -12,3 +12,5 @@ An earlier one may have been recovered in place of the disk's input, which a rou
 **What remains.** An old copy of a disk gives a 202, so it keeps its conflict. So does an empty disk with `input_replicas = 0`, where the site disputes the entry and cannot tell the two kinds of disk apart.
 
 **Changed tests.** Three schedules bring back an empty disk with an older input, and expected the conflict. They now expect the device to settle on the later, acknowledged input.
+
+**Model.** The model check of T2 first ran with the new rule turned off. It now tracks which disks are unconfirmed and which inputs got a 202, and finds a lost input if the rule applies to every disk.

@@ -16,7 +16,7 @@ use crate::{Hashed, assert_counterexample, assert_invariants};
 const RECORD_VERSIONS_ADVANCE: &str = "an entry's record versions only move forward";
 const INPUTS_ADVANCE: &str = "an entry's input is never replaced by an older one";
 const STORED_INPUTS_COUNT: &str = "on an intact disk, no stored input is refused or discarded";
-const NEWER_INPUTS_STAY: &str = "no disk discards an input that is newer than the table's";
+const NEWER_INPUTS_STAY: &str = "no disk discards an input that got a 202 and is newer than the table's";
 const ROUNDS_ADVANCE: &str = "a boot is confirmed by a later round than any that an earlier boot knew";
 const WORKFLOW: &str = r#"
 input = [{ name = "serial", minimum = 0, maximum = 9 }]
@@ -36,6 +36,8 @@ enum Weakening {
     AnyOutcome,
     /// A disk does not remember its boots.
     NoAncestry,
+    /// The entry's input also replaces an unordered one that got a 202.
+    PreferredEntry,
     /// The entry that replaces a lost one is empty.
     EmptyReplacement,
 }
@@ -52,7 +54,8 @@ struct Device {
     weakening: Option<Weakening>,
 }
 
-type Disk = Hashed<(Option<Input>, Ancestry)>;
+/// The flag states that the disk has replaced a lost one, and that no round has confirmed it.
+type Disk = Hashed<(Option<Input>, Ancestry, bool)>;
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct State {
@@ -73,6 +76,8 @@ struct State {
     is_reset: bool,
     /// The latest input that a table has held.
     counted_serial: Option<u64>,
+    /// A bit for each serial that got `disk_unconfirmed` in place of a 202.
+    unconfirmed_serial_mask: u8,
     /// The latest round that an earlier boot can have known.
     boot_round: Round,
     has_discarded_input: bool,
@@ -123,13 +128,13 @@ impl Device {
     }
 
     fn start_boot(&self, state: &mut State, disk: Disk) {
-        let (input, mut ancestry) = (*disk.0).clone();
+        let (input, mut ancestry, is_history_lost) = (*disk.0).clone();
         if self.is_weakened(Weakening::NoAncestry) {
             ancestry = Ancestry::default();
         }
         state.counts[0] += 1;
         state.boot = BootState::new(Boot([state.counts[0]; 6]), &mut ancestry);
-        (state.disk, state.durable_disk) = (Hashed::new((input, ancestry)), disk);
+        (state.disk, state.durable_disk) = (Hashed::new((input, ancestry, is_history_lost)), disk);
         (state.boot_round, state.outcomes) = (state.round, Vec::new());
         self.offer_outcome(state);
     }
@@ -170,7 +175,8 @@ impl Device {
 
     fn receive_outcome(&self, state: &mut State, index: usize, is_stated: bool) {
         let (round, entry) = std::mem::take(&mut state.outcomes).swap_remove(index);
-        let (held, (mut input, mut ancestry)) = (entry.0.input.as_ref(), (*state.disk.0).clone());
+        let (held, (mut input, mut ancestry, is_history_lost)) =
+            (entry.0.input.as_ref(), (*state.disk.0).clone());
         let held_round =
             held.map(|held| held.round).filter(|_| is_stated && !self.is_weakened(Weakening::NoTakeover));
         let held = held.map(EntryInput::to_input);
@@ -178,12 +184,13 @@ impl Device {
             input,
             round: held_round,
             is_disputed: entry.0.is_disputed(),
-            is_preferred: false,
+            is_preferred: is_history_lost || self.is_weakened(Weakening::PreferredEntry),
         });
         let stored_serial = input.as_ref().and_then(|input| Some(input.reading.values.as_ref()?[0] as u64));
         let is_discarded = state.boot.confirm_boot(round, held, (&mut input, &mut ancestry));
         state.has_discarded_input |= is_discarded;
-        state.disk = Hashed::new((input, ancestry));
+        state.disk = Hashed::new((input, ancestry, false));
+        let stored_serial = stored_serial.filter(|serial| state.unconfirmed_serial_mask >> serial & 1 == 0);
         if round <= state.boot_round {
             state.violation = Some(ROUNDS_ADVANCE);
         } else if (state.has_discarded_input || state.boot.has_conflict()) && self.keeps_stored_inputs(state)
@@ -215,6 +222,7 @@ impl Model for Device {
             has_rollback: false,
             is_reset: false,
             counted_serial: None,
+            unconfirmed_serial_mask: 0,
             boot_round: Round(0),
             has_discarded_input: false,
             violation: None,
@@ -254,7 +262,7 @@ impl Model for Device {
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
-        let (mut state, (input, ancestry)) = (previous.clone(), &*previous.disk.0);
+        let (mut state, (input, ancestry, is_history_lost)) = (previous.clone(), &*previous.disk.0);
         match action {
             Action::SubmitInput => {
                 state.counts[1] += 1;
@@ -262,7 +270,8 @@ impl Model for Device {
                     (state.boot.allocate_input_id(), state.counts[1], ancestry.clone());
                 ancestry.remember_record_version(id);
                 let reading = Reading::new(Some(vec![serial.into()]), 0);
-                state.disk = Hashed::new((Some(Input { id, reading }), ancestry));
+                state.disk = Hashed::new((Some(Input { id, reading }), ancestry, *is_history_lost));
+                state.unconfirmed_serial_mask |= u8::from(*is_history_lost) << serial;
                 state.durable_disk = state.disk.clone();
                 state.boot.handle_stored_input();
             }
@@ -278,7 +287,7 @@ impl Model for Device {
             Action::StoreHint(number) => {
                 let mut ancestry = ancestry.clone();
                 state.boot.record_hint(&mut ancestry, Boot([number; 6]));
-                state.disk = Hashed::new((input.clone(), ancestry));
+                state.disk = Hashed::new((input.clone(), ancestry, *is_history_lost));
             }
             Action::DecideRecord(index) => self.decide_record(&mut state, index)?,
             Action::ResetTable => {
@@ -296,7 +305,10 @@ impl Model for Device {
                 let snapshot = previous.snapshot.clone().filter(|_| action == Action::RestartOnSnapshot);
                 state.disk_fault_count += 1;
                 state.has_rollback |= snapshot.is_some();
-                self.start_boot(&mut state, snapshot.unwrap_or_else(|| Hashed::new(Default::default())));
+                self.start_boot(
+                    &mut state,
+                    snapshot.unwrap_or_else(|| Hashed::new((None, Ancestry::default(), true))),
+                );
             }
         }
         // What no later action reads would only multiply the states.
@@ -375,6 +387,8 @@ fn the_checker_finds_a_violation_without_each_rule() {
     ] {
         assert_counterexample(Device { weakening: Some(weakening), ..Device::new([3, 2, 3], 1) }, invariant);
     }
+    let device = Device { weakening: Some(Weakening::PreferredEntry), ..Device::new([4, 2, 3], 1) };
+    assert_counterexample(device, NEWER_INPUTS_STAY);
     let device =
         Device { weakening: Some(Weakening::EmptyReplacement), has_reset: true, ..Device::new([1, 2, 3], 0) };
     assert_counterexample(device, INPUTS_ADVANCE);

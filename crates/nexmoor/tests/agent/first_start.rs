@@ -207,7 +207,7 @@ async fn a_start_without_a_quorum_signs_nothing_and_a_later_member_joins_by_a_ro
 }
 
 #[tokio::test]
-async fn an_idle_mesh_that_loses_its_quorum_before_the_last_members_join_accepts_an_epoch() {
+async fn an_idle_mesh_that_loses_its_quorum_before_reinstalled_members_join_accepts_an_epoch() {
     let mesh = TestMesh::new(6);
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     let mut agents = install_devices(&mesh, "device", 0..6);
