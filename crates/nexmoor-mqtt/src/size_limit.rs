@@ -1,6 +1,7 @@
 //! Infers the broker's size limit. In MQTT 3.1.1 a broker states none, and closes the connection at a larger packet.
 //!
 //! Invariant: a message that the broker refuses for its size is sent in a shorter form, so that it blocks no later one.
+//! Dropped connections can cause a wrong limit, so no limit removes a field of a `delivery`, which is sent only once.
 
 use std::time::{Duration, Instant};
 
@@ -12,10 +13,21 @@ use crate::messages::Message;
 const MAX_FAILURE_COUNT: u32 = 2;
 /// After this time a full message is tried again, since the limit may have been raised or inferred wrongly.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(3600);
-/// No broker refuses a message of this size for its size.
-const MIN_LIMIT_BYTES: usize = 128;
-/// A shortened payload keeps these fields.
-const REQUIRED_FIELDS: [&str; 3] = ["cycle", "state", "is_truncated"];
+/// No broker refuses a message of this size for its size. It exceeds a `result` or a `cycle` of the built-in workflow.
+const MIN_LIMIT_BYTES: usize = 768;
+/// A shortened payload keeps these fields, which include all of a `delivery`.
+const REQUIRED_FIELDS: [&str; 10] = [
+    "cycle",
+    "start_utc",
+    "device",
+    "farm",
+    "allocated",
+    "released",
+    "delivered",
+    "unconfirmed",
+    "state",
+    "is_truncated",
+];
 
 #[derive(Default)]
 pub(crate) struct SizeLimit {
@@ -75,6 +87,9 @@ impl SizeLimit {
 
     /// Takes the end of the connection while only a message of the untried `byte_count` to `topic` was unacknowledged.
     pub fn record_failure(&mut self, topic: &str, byte_count: usize) {
+        if byte_count <= MIN_LIMIT_BYTES {
+            return;
+        }
         let (failed_bytes, mut failure_count) = self.failures.unwrap_or((byte_count, 0));
         failure_count += u32::from(self.acknowledged_bytes > 0);
         self.failures = Some((failed_bytes.min(byte_count), failure_count));
@@ -116,5 +131,27 @@ mod tests {
         let fields: Value = serde_json::from_str(&message.payload).unwrap();
         assert!(message.count_bytes() <= byte_count / 2 && fields["devices"][0] == "a device");
         assert_eq!((&fields["is_truncated"], &fields["device_count"]), (&json!(true), &json!(4000)));
+    }
+
+    /// Returns whether `payload` is unchanged after three working connections have ended at it.
+    fn is_unchanged_after_failures(payload: &Value) -> bool {
+        let mut message =
+            Message { topic: "nexmoor/a".into(), payload: payload.to_string(), is_retained: false };
+        let mut limit = SizeLimit::default();
+        for _ in 0..3 {
+            limit.start_connection();
+            limit.record_acknowledgment(30);
+            limit.record_failure(&message.topic, message.count_bytes());
+        }
+        limit.shorten_message(&mut message);
+        serde_json::from_str::<Value>(&message.payload).unwrap() == *payload
+    }
+
+    #[test]
+    fn dropped_connections_truncate_neither_a_result_nor_any_delivery() {
+        assert!(is_unchanged_after_failures(&json!({"cycle": 7, "values": vec![0.123456789; 40]})));
+        let builder = crate::messages::MessageBuilder::new("nexmoor".into()).unwrap();
+        let delivery = builder.build_delivery(7, 0.0, [&"d".repeat(2000), "farm"], &Default::default());
+        assert!(is_unchanged_after_failures(&serde_json::from_str(&delivery.payload).unwrap()));
     }
 }
