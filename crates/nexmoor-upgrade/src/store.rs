@@ -5,7 +5,7 @@
 //! has passed its check on this device. No activation by a rotated-out operator key enters the store or gets a vote.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek};
+use std::io::{self, Seek};
 use std::path::{Path, PathBuf};
 
 use ed25519_dalek::SigningKey;
@@ -13,7 +13,7 @@ use tracing::{info, warn};
 
 use crate::launch::{self, CURRENT_NAME, RELEASES_NAME};
 use crate::message::{Holdings, Progress};
-use crate::release::{Header, SignedHeader};
+use crate::release::{BLOCK_BYTES, Header, SignedHeader};
 use crate::signed::{Hash, PublicKey};
 use crate::stored_release::{
     EXECUTABLE_NAME, Metadata, SpaceCheck, StoredRelease, compute_file_hash, remove_temporary_files,
@@ -120,19 +120,6 @@ impl Device {
     fn check_release(&self, release: &StoredRelease) -> Result<(), ReleaseError> {
         (self.check_executable)(&release.extract_executable(self.get_target()?, &self.check_space)?)
             .map_err(ReleaseError::FailedCheck)
-    }
-
-    /// Takes the missing blocks of `release` from `file`, and checks it.
-    fn import_release(
-        &self,
-        release: &mut StoredRelease,
-        file: &mut (impl Read + Seek),
-    ) -> Result<(), ReleaseError> {
-        if !release.is_complete() {
-            (self.check_space)(release.count_missing_bytes())?;
-        }
-        release.import_blocks(file)?;
-        self.check_release(release)
     }
 }
 
@@ -454,16 +441,21 @@ impl Store {
         }
     }
 
-    /// Stages the release `file`. A release that this device cannot run is refused, and so does not spread from here.
-    pub fn import_release(&mut self, file: &mut (impl Read + Seek)) -> Result<ReleaseId, ReleaseError> {
-        self.retry_with_space(|store| {
-            file.rewind()?;
-            store.import_file(file)
-        })
+    /// Moves the missing blocks of `release` out of `file`, and checks it.
+    fn import_content(&mut self, release: &mut StoredRelease, file: File) -> Result<(), ReleaseError> {
+        if !release.is_complete() {
+            // The blocks take the space that `file` gives up.
+            self.retry_with_space(|store| Ok((store.device.check_space)(BLOCK_BYTES as u64)?))?;
+        }
+        release.move_blocks(file)?;
+        self.retry_with_space(|store| store.device.check_release(release))
     }
 
-    fn import_file(&mut self, file: &mut (impl Read + Seek)) -> Result<ReleaseId, ReleaseError> {
-        let metadata = Metadata { signed_header: SignedHeader::read_file(file)?, activation: None };
+    /// Stages the release in `file`, which must be a writable copy on the store's disk, and is truncated. A release that this
+    /// device cannot run is refused, and so does not spread from here.
+    pub fn import_release(&mut self, mut file: File) -> Result<ReleaseId, ReleaseError> {
+        file.rewind()?;
+        let metadata = Metadata { signed_header: SignedHeader::read_file(&mut file)?, activation: None };
         metadata.check_signatures(&self.device.recovery_key)?;
         metadata.signed_header.header.find_executable(self.device.get_target()?)?;
         let offered = metadata.signed_header.header.compute_id();
@@ -473,14 +465,16 @@ impl Store {
         {
             return Err(ReleaseError::RevokedKey);
         } else if let Some(index) = index {
-            self.device.import_release(&mut self.releases[index], file)?;
+            let mut release = self.releases.remove(index);
+            let result = self.import_content(&mut release, file);
+            self.releases.insert(index, release);
+            result?;
         } else if let Some(held) = self.find_superseding_id(&metadata) {
             return Err(ReleaseError::Superseded { offered, held });
         } else {
             // The directory is valid only with its metadata, so an interruption leaves no unchecked release.
             let mut release = StoredRelease::open_blocks(self.get_release_path(offered), metadata)?;
-            let result =
-                self.device.import_release(&mut release, file).and_then(|()| release.write_metadata());
+            let result = self.import_content(&mut release, file).and_then(|()| release.write_metadata());
             result.inspect_err(|_| drop(fs::remove_dir_all(&release.directory)))?;
             self.releases.push(release);
         }

@@ -123,12 +123,17 @@ impl StoredRelease {
             blocks,
             next_block_hash,
         };
-        while let Ok(block) = release.read_block(release.stored_block_count)
-            && release.is_next_block(&block)
-        {
-            release.count_block(&block);
-        }
+        release.count_written_blocks();
         Ok(release)
+    }
+
+    /// Verifies the file's blocks from `stored_block_count` on, and counts those before the first bad one.
+    fn count_written_blocks(&mut self) {
+        while let Ok(block) = self.read_block(self.stored_block_count)
+            && self.is_next_block(&block)
+        {
+            self.count_block(&block);
+        }
     }
 
     pub fn get_header(&self) -> &Header {
@@ -195,13 +200,22 @@ impl StoredRelease {
         fs::remove_file(self.directory.join(EXECUTABLE_NAME))
     }
 
-    /// Appends the missing blocks from `file`, which is positioned at the first block of this release.
-    pub fn import_blocks(&mut self, file: &mut (impl Read + Seek)) -> Result<(), ReleaseError> {
-        file.seek_relative(i64::from(self.stored_block_count) * BLOCK_BYTES as i64)?;
-        while !self.is_complete() {
-            let mut block = vec![0; self.get_header().get_block_length(self.stored_block_count)];
-            file.read_exact(&mut block).map_err(|_| ReleaseError::Damaged(self.stored_block_count))?;
-            self.append_block(&block)?;
+    /// Moves the missing blocks out of `file`, which is positioned at the first block of this release. It takes the last block
+    /// first and truncates `file`, so that the disk holds each block once.
+    pub fn move_blocks(&mut self, mut file: File) -> Result<(), ReleaseError> {
+        let start = file.stream_position()?;
+        for index in (self.stored_block_count..self.get_header().get_block_count()).rev() {
+            let (mut block, offset) =
+                (vec![0; self.get_header().get_block_length(index)], u64::from(index) * BLOCK_BYTES as u64);
+            if file.read_exact_at(&mut block, start + offset).is_ok() {
+                file.set_len(start + offset)?;
+                self.blocks.write_all_at(&block, offset)?;
+            }
+        }
+        self.count_written_blocks();
+        if !self.is_complete() {
+            self.blocks.set_len(u64::from(self.stored_block_count) * BLOCK_BYTES as u64)?;
+            return Err(ReleaseError::Damaged(self.stored_block_count));
         }
         Ok(())
     }

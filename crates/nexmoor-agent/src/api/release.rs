@@ -1,7 +1,7 @@
 //! Takes a signed release and its activation from the operator. A 2xx reply is sent only after either is durable.
 
 use std::fs::File;
-use std::io::{Seek, Write};
+use std::io::Write;
 
 use axum::Json;
 use axum::body::Body;
@@ -98,15 +98,11 @@ async fn stage_release(
     }
     let _permit = UPLOAD_PERMITS.acquire().await;
     let upload = tokio::time::timeout(UPLOAD_TIMEOUT, receive_file(&handle, request.into_body()));
-    let mut file = upload.await.map_err(|_| {
+    let file = upload.await.map_err(|_| {
         let message = format!("the upload took over {UPLOAD_TIMEOUT:?}; repeat the request");
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_timeout", message)
     })??;
-    change_releases(&handle, move |channel| {
-        file.rewind()?;
-        channel.store.import_release(&mut file).map(drop)
-    })
-    .await
+    change_releases(&handle, move |channel| channel.store.import_release(file).map(drop)).await
 }
 
 /// Submit the operator's signed activation of the staged release. The council's votes then decide it.

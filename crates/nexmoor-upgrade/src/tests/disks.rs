@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use super::*;
 use crate::launch::MAX_START_COUNT;
+use crate::release::BLOCK_BYTES;
 
 impl TestMesh {
     fn get_release_directory(&self, node: u32, name: impl ToString) -> PathBuf {
@@ -146,4 +147,17 @@ fn a_correction_takes_the_space_of_the_release_that_exits_at_its_start() {
         mesh.run_for(3 * PERIOD);
         assert_eq!(mesh.list_running_ids(), [Some(id); 5]);
     }
+}
+
+#[test]
+fn an_upload_needs_only_the_space_of_the_release_file_and_its_executable() {
+    let executables = [ARM, X86_64].map(|machine| build_executable(machine, &generate_content(1, 200_000)));
+    let (id, file) = sign_executables(&get_recovery_key(), 1, &executables);
+    let mut mesh = TestMesh::new(5, WISUN);
+    let device = &mut mesh.devices[0];
+    let needed_bytes = (file.len() + executables[0].len() + 2 * BLOCK_BYTES) as u64;
+    device.capacity_bytes = Some(count_file_bytes(device.directory.path()) + needed_bytes);
+    mesh.start_device(0);
+    assert_eq!(mesh.stage_release(&file).unwrap(), id);
+    assert!(mesh.get_status(0).staged.unwrap().is_ready);
 }

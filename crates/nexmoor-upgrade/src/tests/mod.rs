@@ -7,7 +7,6 @@ mod spreading;
 mod staging;
 
 use std::fs;
-use std::io::Cursor;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -238,7 +237,10 @@ impl TestMesh {
     }
 
     fn stage_release(&mut self, file: &[u8]) -> Result<ReleaseId, ReleaseError> {
-        self.get_channel(0).store.import_release(&mut Cursor::new(file))
+        // As at an agent, the upload takes space on the device's disk.
+        let upload = tempfile::NamedTempFile::new_in(self.devices[0].directory.path()).unwrap();
+        fs::write(&upload, file).unwrap();
+        self.get_channel(0).store.import_release(upload.reopen().unwrap())
     }
 
     /// Returns the activation of device 0's staged release by 3 of the devices 1 to 4.
