@@ -63,9 +63,11 @@ fn a_late_cycle_is_explained_by_its_degraded_link_after_the_repair() {
     let alert_line = r#"nexmoor_fleet_link_fault{condition="degraded",node_a="23",node_b="24"} 1"#;
     let metrics = format_metrics(&mut ledger.open_ledger()).unwrap();
     assert!(metrics.contains(alert_line), "{metrics}");
+    assert_eq!(read_metric(&ledger, "traced_cycle_late"), 1.0);
 
     agent.simulation.set_link_quality(CORNER_LINKS[0], 0.0, 0.01);
     agent.record_until(&mut recorder, 9.0 * PERIOD_S - 1.0);
+    assert_eq!(read_metric(&ledger, "traced_cycle_late"), 0.0);
     assert!(!format_metrics(&mut ledger.open_ledger()).unwrap().contains(alert_line));
     assert!(!explain_latest_cycle(&ledger).is_late);
     let late = ledger.open_ledger().explain_cycle(normal.cycle + 2).unwrap().unwrap();
