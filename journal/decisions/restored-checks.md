@@ -6,7 +6,7 @@ A review of the history found tests that had been pinned to another radio, repea
 | --- | --- | --- | --- |
 | K109 | 150 real agents recover from a power failure, with the default radio profile | 7.7 s, where it had taken 51 s | strict again |
 | K113 | `start_flood` and `huge_round` keep the traffic limit | 12 of 12 seeds, and 16 of 16 | strict again, and both helpers that repeated a run are deleted |
-| K113 | a short replay under `jacobi` | no missed cycle, but 2 of 12 exceed 400 kB | one run within twice the limit, and an expected failure |
+| K113 | a short replay under `jacobi` | no missed cycle, but 2 of 12 exceed 400 kB | Every run is within twice the limit and misses no cycle, most runs are within the limit, and there is an expected failure. |
 | K114 | every cycle of the masts within 30 s | fails | already an expected failure |
 | K115 | COLA's latest answer settles after restarts | passes | was restored earlier |
 | K116 | `auto` on 400 rows, and on heads near 0 | All settle. `auto` takes other methods than when the cases were dropped: `jacobi` at 400 rows, and `direct` for 64 heads near 0. | both cases are back, with those methods |

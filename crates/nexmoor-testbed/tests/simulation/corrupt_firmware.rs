@@ -79,6 +79,21 @@ fn list_runs(scenario: &Scenario, seed: u64) -> impl Iterator<Item = Vec<History
     (0..16).map(move |run_index| run_scenario(scenario, seed + 1000 * run_index))
 }
 
+/// As [`assert_outcome`] with twice the traffic limit, in each run until three more have met the limit than exceeded it.
+fn assert_median_traffic(scenario: &Scenario, seed: u64) {
+    let mut net_pass_count = 0;
+    for history in list_runs(scenario, seed) {
+        assert_outcome_within(scenario, &history, seed, 2.0 * MAX_SENT_KB);
+        let cycles = check_run(scenario, &history).cycles;
+        net_pass_count +=
+            if cycles.iter().all(|cycle| cycle.sent_max_kb.unwrap() < MAX_SENT_KB) { 1 } else { -1 };
+        if net_pass_count == 3 {
+            return;
+        }
+    }
+    panic!("seed {seed}: about half of the runs or more exceed {MAX_SENT_KB} kB");
+}
+
 /// Asserts the acknowledgments, the readmission and the last cycle, and then the traffic.
 fn assert_recovery(
     scenario: &Scenario,
@@ -136,9 +151,7 @@ fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: boo
     let create = |seed| create_scenario_with("jacobi", &mode, placement, seed);
     if mode == (Replay { age_s: 1.0 }) {
         // The strict traffic limit is in `known_issue_devices_that_send_late_exceed_the_traffic_limit_of_jacobi_in_some_runs`.
-        return get_seeds(1..2).map(|seed| (create(seed).0, seed)).for_each(|(scenario, seed)| {
-            assert_outcome_within(&scenario, &run_scenario(&scenario, seed), seed, 2.0 * MAX_SENT_KB)
-        });
+        return get_seeds(1..2).for_each(|seed| assert_median_traffic(&create(seed).0, seed));
     }
     if !matches!(mode, ItemFlood { .. }) {
         return assert_mode(1..2, is_excluded, create);
