@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Ancestry, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory};
+use nexmoor_core::manifest::{Ancestry, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory, PinnedCommittees};
 use nexmoor_core::wire::{NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
@@ -149,15 +149,29 @@ pub(crate) fn build_available_lineage(
     let mut names = unavailable.to_vec();
     names.retain(|name| manifest.devices.iter().any(|device| device.name == name));
     let nodes = find_devices(manifest, &names, "unavailable")?;
-    let can_start = |lineage: &Lineage| {
-        Mesh::new(Manifest { lineage: lineage.clone(), ..manifest.clone() })
-            .is_ok_and(|mesh| mesh.can_start_without(&nodes))
+    let complete_lineage = |avoided: &[String]| {
+        let lineage = build_lineage(previous, manifest, new_epoch, avoided)?;
+        let Ok(mesh) = Mesh::new(Manifest { lineage: lineage.clone(), ..manifest.clone() }) else {
+            return Ok((false, lineage));
+        };
+        pin_committees(mesh).map(|mesh| (mesh.can_start_without(&nodes), mesh.into_manifest().lineage))
     };
-    let planned = build_lineage(previous, manifest, new_epoch, &[])?;
-    if can_start(&planned) {
+    let (can_start, planned) = complete_lineage(&[])?;
+    if can_start {
         return Ok(planned);
     }
-    Ok(Some(build_lineage(previous, manifest, new_epoch, &names)?).filter(can_start).unwrap_or(planned))
+    complete_lineage(&names).map(|(can_start, avoiding)| if can_start { avoiding } else { planned })
+}
+
+/// Returns `mesh`, which has its final zones, with other committees where those survive more losses.
+pub(crate) fn pin_committees(mesh: Mesh) -> Result<Mesh, PlanError> {
+    let pinned_committees = PinnedCommittees::select_committees(&mesh);
+    if pinned_committees == PinnedCommittees::default() {
+        return Ok(mesh);
+    }
+    let mut manifest = mesh.into_manifest();
+    manifest.lineage.pinned_committees = pinned_committees;
+    Mesh::new(manifest).map_err(|error| PlanError::new(error.to_string()))
 }
 
 /// Resets the cycles that a thief of the former operator key has used, and those that an epoch of release 0.3.0 has used

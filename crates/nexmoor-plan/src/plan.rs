@@ -18,7 +18,7 @@ use crate::keys::{
     DeviceKeyPairs, KeyRole, Keys, benefits_from_aggregation, get_public_key, issue_aggregation_keys,
 };
 use crate::layout::{build_zones, select_alternates};
-use crate::lineage::{build_lineage, check_committees};
+use crate::lineage::{build_lineage, check_committees, pin_committees};
 use crate::{Deployment, DeviceSpec, GroupNames, KeySource, PlanError};
 
 /// The sizes of a manifest's chunks. `journal/decisions/fleet-changes.md` compares others.
@@ -99,6 +99,7 @@ pub fn build_plan(
     deployment.file_periods.check_period(mesh.get_policy().period)?;
     let zones = build_zones(&mesh, deployment.layout)?;
     let mesh = index_manifest(Manifest { zones, ..mesh.into_manifest() })?;
+    let mesh = pin_committees(mesh)?;
     check_committees(&mesh)?;
 
     let mut specs = deployment.workflow.stages.clone();

@@ -8,21 +8,23 @@ use serde::{Deserialize, Serialize};
 use super::format_v3::FieldsV3;
 use super::format_v4::FieldsV4;
 use super::format_v5::FieldsV5;
-use super::{Ancestry, Manifest};
+use super::{Ancestry, Manifest, PinnedCommittees};
 use crate::crypto::Digest;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FieldsV6 {
     ancestry: Ancestry,
+    pinned_committees: PinnedCommittees,
 }
 
 impl FieldsV6 {
     pub(super) fn from_manifest(manifest: &Manifest) -> Self {
-        Self { ancestry: manifest.lineage.ancestry.clone() }
+        Self { ancestry: manifest.lineage.ancestry.clone(), pinned_committees: manifest.lineage.pinned_committees.clone() }
     }
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
         manifest.lineage.ancestry = self.ancestry;
+        manifest.lineage.pinned_committees = self.pinned_committees;
         manifest
     }
 }

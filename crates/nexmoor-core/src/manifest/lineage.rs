@@ -91,6 +91,9 @@ pub struct Lineage {
     /// first configuration, and otherwise [`Self::PLACEMENT_VERSION`].
     #[serde(skip)]
     pub placement_version: u8,
+    /// The committees that the planner has selected in place of those that `placement_version` implies.
+    #[serde(skip)]
+    pub pinned_committees: super::PinnedCommittees,
     /// Each former key of a replaced device, with the device that now has its name and inherits its suspension.
     #[serde(skip)]
     pub replaced_keys: Vec<(KeyPrefix, NodeId)>,

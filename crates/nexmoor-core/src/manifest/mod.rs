@@ -53,6 +53,7 @@ pub use self::lineage::{CycleReset, Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::parameter_history::ParameterHistory;
 pub use self::paths::PathSearch;
+pub use self::placement::PinnedCommittees;
 pub(crate) use self::placement::{Availability, Repair};
 pub use self::radio::{Medium, Radio};
 pub use self::retirement::{DecidedCouncil, EpochRequired};

@@ -15,16 +15,16 @@ pub(super) const TOLERATED_LOSS_COUNT: usize = 5;
 /// For each search, the percentage of the devices, nearest first, within which it looks for a cut.
 const SEARCH_PERCENTS: [usize; 3] = [34, 60, 85];
 /// Those percentages refer to at most this many devices.
-const MAX_SEARCH_NODE_COUNT: usize = 1500;
+pub(super) const MAX_SEARCH_NODE_COUNT: usize = 1500;
 /// A farm that holds no member is tested if it has one of this many devices nearest to one.
-const FARM_SEARCH_NODE_COUNT: usize = 250;
+pub(super) const FARM_SEARCH_NODE_COUNT: usize = 250;
 
 /// Given which devices stay connected, returns how many more must fail to disable some committees.
 pub(super) type Margin<'a> = dyn Fn(&dyn Fn(NodeId) -> bool) -> usize + 'a;
 
 /// The devices that have not failed, and their links.
 pub(super) struct LiveGraph<'a> {
-    mesh: &'a Mesh,
+    pub mesh: &'a Mesh,
     is_live: Vec<bool>,
     /// Which devices stay connected without a farm, or `None` if those are no `quorum`.
     farm_survivors: RefCell<BTreeMap<&'a str, Option<Vec<bool>>>>,
@@ -34,9 +34,9 @@ pub(super) struct LiveGraph<'a> {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Exposure {
     /// Whether the loss of one farm does it.
-    depends_on_farm: bool,
+    pub depends_on_farm: bool,
     /// How many devices fewer than `TOLERATED_LOSS_COUNT + 1` do it.
-    shortfall: usize,
+    pub shortfall: usize,
 }
 
 impl Exposure {
@@ -51,19 +51,27 @@ impl Exposure {
 type Port = (NodeId, bool);
 
 /// Vertex-disjoint paths from members to any device outside `inner`.
-struct Paths<'a, 'b> {
+#[derive(Clone)]
+pub(super) struct Paths<'a, 'b> {
     graph: &'a LiveGraph<'b>,
     is_inner: Vec<bool>,
     /// For each device on a path, its predecessor. The first device of a path names itself.
     predecessors: Vec<Option<NodeId>>,
 }
 
-impl Paths<'_, '_> {
+impl<'a, 'b> Paths<'a, 'b> {
+    pub fn new(graph: &'a LiveGraph<'b>, inner: &[NodeId]) -> Self {
+        let mut is_inner = vec![false; graph.is_live.len()];
+        inner.iter().for_each(|node| is_inner[node.to_index()] = true);
+        Self { graph, predecessors: vec![None; is_inner.len()], is_inner }
+    }
+
     /// Adds a path from one of `sources`, for which it may reroute the others. Otherwise returns the cut that is nearest to them.
-    fn add_path(&mut self, sources: &[NodeId]) -> Result<(), Vec<NodeId>> {
+    /// With `is_exit`, any number of paths may begin at one source, and the cut contains no source.
+    pub fn add_path(&mut self, sources: &[NodeId], is_exit: bool) -> Result<(), Vec<NodeId>> {
         let get_index = |(node, is_exit): Port| 2 * node.to_index() + usize::from(is_exit);
         let mut parents: Vec<Option<Port>> = vec![None; 2 * self.is_inner.len()];
-        let mut queue = VecDeque::from_iter(sources.iter().map(|node| ((*node, false), (*node, false))));
+        let mut queue = VecDeque::from_iter(sources.iter().map(|node| ((*node, is_exit), (*node, is_exit))));
         while let Some((port @ (node, is_exit), parent)) = queue.pop_front() {
             if parents[get_index(port)].is_some() {
                 continue;
@@ -115,7 +123,7 @@ impl<'a> LiveGraph<'a> {
     }
 
     /// Returns the `count` live devices that are nearest to `start`.
-    fn list_nearest(&self, start: NodeId, count: usize) -> Vec<NodeId> {
+    pub fn list_nearest(&self, start: NodeId, count: usize) -> Vec<NodeId> {
         let mut nodes = self.list_component(start, &mut self.is_live.clone(), count);
         nodes.truncate(count);
         nodes
@@ -137,7 +145,7 @@ impl<'a> LiveGraph<'a> {
 
     /// Returns which devices stay connected without the `lost` ones, and how many of them the mesh's `quorum` can spare.
     /// `None` says that no side has that quorum.
-    fn find_survivors(&self, lost: impl IntoIterator<Item = NodeId>) -> Option<(Vec<bool>, usize)> {
+    pub fn find_survivors(&self, lost: impl IntoIterator<Item = NodeId>) -> Option<(Vec<bool>, usize)> {
         let mut is_open = self.is_live.clone();
         lost.into_iter().for_each(|node| is_open[node.to_index()] = false);
         let largest = self
@@ -151,37 +159,29 @@ impl<'a> LiveGraph<'a> {
         Some((is_open, spare_count as usize))
     }
 
+    /// Returns the cuts of tolerated size around `start` behind which several of `members` lie.
+    pub fn list_shared_cuts(&self, start: NodeId, members: &[NodeId]) -> Vec<Vec<NodeId>> {
+        let (nearest, mut cuts) = (self.list_nearest(start, MAX_SEARCH_NODE_COUNT), Vec::new());
+        for percent in SEARCH_PERCENTS {
+            let inner = &nearest[..nearest.len() * percent / 100];
+            let mut paths = Paths::new(self, inner);
+            let mut blocked = Vec::new();
+            for member in inner.iter().filter(|node| members.contains(node)) {
+                let Err(own_cut) = paths.add_path(&[*member], false) else { continue };
+                blocked.push(*member);
+                cuts.extend([own_cut].into_iter().chain(paths.add_path(&blocked, false).err()));
+            }
+        }
+        crate::ids::collect_unique_ids(cuts.into_iter().filter(|cut| cut.len() <= TOLERATED_LOSS_COUNT))
+    }
+
     /// Returns the fewest devices around `start` that the search finds to use up `margin` and to leave a `quorum`, or
     /// else `TOLERATED_LOSS_COUNT + 1`. `margin` concerns `members`.
     fn count_critical_devices(&self, start: NodeId, members: &[NodeId], margin: &Margin<'_>) -> usize {
-        let (nearest, mut critical_count) =
-            (self.list_nearest(start, MAX_SEARCH_NODE_COUNT), TOLERATED_LOSS_COUNT + 1);
-        let mut counts = BTreeMap::new();
-        for percent in SEARCH_PERCENTS {
-            let inner = &nearest[..nearest.len() * percent / 100];
-            let node_count = self.is_live.len();
-            let mut paths = Paths {
-                graph: self,
-                is_inner: vec![false; node_count],
-                predecessors: vec![None; node_count],
-            };
-            inner.iter().for_each(|node| paths.is_inner[node.to_index()] = true);
-            let mut blocked = Vec::new();
-            for member in inner.iter().filter(|node| members.contains(node)) {
-                let Err(own_cut) = paths.add_path(&[*member]) else { continue };
-                blocked.push(*member);
-                for cut in [own_cut]
-                    .into_iter()
-                    .chain(paths.add_path(&blocked).err())
-                    .filter(|cut| cut.len() < critical_count)
-                    .collect::<Vec<_>>()
-                {
-                    let count = *counts.entry(cut).or_insert_with_key(|cut| self.evaluate_cut(cut, margin));
-                    critical_count = critical_count.min(count.unwrap_or(usize::MAX));
-                }
-            }
-        }
-        critical_count
+        self.list_shared_cuts(start, members).iter().fold(TOLERATED_LOSS_COUNT + 1, |least, cut| {
+            let count = (cut.len() < least).then(|| self.evaluate_cut(cut, margin)).flatten();
+            least.min(count.unwrap_or(least))
+        })
     }
 
     /// Returns the exposure of `members`, whose `margin` is given. It searches for cuts around each of `starts`, and tests

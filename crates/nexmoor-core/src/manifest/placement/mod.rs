@@ -4,7 +4,10 @@
 //! A committee is as compact as it can be. No farm holds two sites of a region, both roots, or a quarter of the council.
 //! Where a few devices could cut off the council's quorum, both roots or all sites of a region, those are spread out.
 
+mod council_search;
 mod cuts;
+mod loss_catalog;
+mod pinning;
 mod repair;
 mod selection;
 mod spreading;
@@ -12,9 +15,10 @@ mod spreading;
 use alloc::vec;
 use alloc::vec::Vec;
 
+pub use self::pinning::PinnedCommittees;
 pub(crate) use self::repair::{Availability, Repair};
 use self::selection::{Selector, Shape};
-use self::spreading::measure_council;
+use self::spreading::{build_root_margin, measure_council};
 use super::{Alternates, Center, Committee, Configuration, Sites};
 use crate::wire::{Threshold, find_pair};
 use crate::{Mesh, NodeId};
@@ -130,10 +134,7 @@ impl Configuration {
         if let Some(graph) = selector.build_live_graph() {
             // Longer routes gain nothing once the council is the easier one to cut off.
             let goal = (&graph, measure_council(&graph, &council.members, &council.members));
-            let threshold = Threshold::for_root_value(mesh, &roots[0]).count;
-            let count_margin = |members: &[NodeId]| {
-                find_pair(mesh, members).map_or(0, |_| (members.len() + 1).saturating_sub(threshold))
-            };
+            let count_margin = build_root_margin(mesh, &roots[0]);
             if !roots[1].members.is_empty() {
                 roots[1] = selector.move_out_of_cuts(goal, &roots[..1], roots[1].clone(), count_margin);
             }
@@ -154,6 +155,7 @@ impl Configuration {
             });
         }
         let mut configuration = Self { council, roots, regions, ..Self::default() };
+        lineage.pinned_committees.replace_committees(&mut configuration);
         selector.busy =
             configuration.list_committees().flat_map(|committee| committee.members.clone()).collect();
         for &shard in mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none()) {

@@ -7,8 +7,8 @@ use super::COUNCIL_SIZE;
 use super::cuts::{Exposure, LiveGraph, TOLERATED_LOSS_COUNT};
 use super::selection::{Selector, Shape};
 use crate::manifest::{Committee, PathSearch};
-use crate::wire::find_pair;
-use crate::{NodeId, ZoneId};
+use crate::wire::{Threshold, find_pair};
+use crate::{Mesh, NodeId, ZoneId};
 
 /// How many anchors, evenly spaced by their distance from the center, are tried for a committee that a cut endangers.
 const ALTERNATIVE_ANCHOR_COUNT: usize = 12;
@@ -53,13 +53,7 @@ impl<'a> Selector<'a> {
             if best.0 <= target {
                 break;
             }
-            let shape = Shape::new(anchor, size, other_members.clone());
-            let mut members = Vec::from_iter(
-                Some(anchor).filter(|node| !self.is_lost(*node) && !other_members.contains(node)),
-            );
-            self.add_members(&shape, &mut members, size);
-            let next = Committee::new(members);
-            if next.members.len() == size && find_pair(self.mesh, &next.members).is_some() {
+            if let Some(next) = self.select_around_anchor(&Shape::new(anchor, size, other_members.clone())) {
                 best =
                     core::cmp::min_by_key(best, (measure_exposure(&next), next), |(exposure, _)| *exposure);
             }
@@ -67,10 +61,18 @@ impl<'a> Selector<'a> {
         best.1
     }
 
+    /// Returns a whole committee that can certify a value, and that the anchor of `shape` leads if it may.
+    pub fn select_around_anchor(&self, shape: &Shape) -> Option<Committee> {
+        let is_eligible = |node: &NodeId| !self.is_lost(*node) && !shape.others.contains(node);
+        let mut members = Vec::from_iter(Some(shape.anchor).filter(is_eligible));
+        self.add_members(shape, &mut members, shape.size);
+        (members.len() == shape.size && find_pair(self.mesh, &members).is_some()).then(|| Committee::new(members))
+    }
+
     /// Selects a compact council, or one that is spread out if a farm or fewer devices could cut off that one's quorum.
     pub fn select_council(&mut self, previous: &[NodeId]) -> Committee {
         let anchor = self.center;
-        let shape = Shape { domain_limit: COUNCIL_SIZE / 4, ..Shape::new(anchor, COUNCIL_SIZE, Vec::new()) };
+        let shape = get_council_shape(anchor);
         let compact = self.select_committee(&shape, previous);
         let Some(graph) = self.build_live_graph() else { return compact };
         let measure_exposure =
@@ -106,6 +108,16 @@ impl<'a> Selector<'a> {
             compact
         }
     }
+}
+
+pub(super) fn get_council_shape(anchor: NodeId) -> Shape {
+    Shape { domain_limit: COUNCIL_SIZE / 4, ..Shape::new(anchor, COUNCIL_SIZE, Vec::new()) }
+}
+
+/// Returns a function that counts how many of the given members must fail to disable a root like `root`.
+pub(super) fn build_root_margin<'a>(mesh: &'a Mesh, root: &Committee) -> impl Fn(&[NodeId]) -> usize + use<'a> {
+    let threshold = Threshold::for_root_value(mesh, root).count;
+    move |members| find_pair(mesh, members).map_or(0, |_| (members.len() + 1).saturating_sub(threshold))
 }
 
 /// Returns the exposure of a council that has or will include `members`, to the cuts around `starts`.

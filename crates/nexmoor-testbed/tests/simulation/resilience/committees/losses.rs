@@ -168,6 +168,28 @@ fn a_grid_of_100_survives_each_farm_each_site_and_the_worst_five() {
 }
 
 #[test]
+fn an_uneven_mesh_of_40_survives_each_farm_each_site_and_the_worst_five() {
+    assert_all_losses(Topology::Uneven, 40, 1);
+}
+
+/// Without pinned committees, three to five devices cut off the council of each, and the roots or sites of the last three.
+#[test]
+fn no_five_devices_cut_off_a_committee_of_sparse_meshes_that_allow_another_placement() {
+    for (topology, node_count, seed) in [
+        (Topology::Robust, 40, 3),
+        (Topology::Farms, 250, 3),
+        (Topology::Uneven, 100, 4),
+        (Topology::Uneven, 250, 3),
+        (Topology::Uneven, 1000, 5),
+    ] {
+        let mesh = build_mesh(&generate_mesh(topology, node_count, seed, PERIOD_S));
+        for (kind, dead) in list_losses(&mesh) {
+            assert!(!is_beyond_repair(&mesh, &dead), "{dead:?} ({kind}) of {topology:?} {node_count}, seed {seed}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "the rounds stop after the loss of")]
 fn known_issue_five_devices_cut_six_council_members_off_a_sparse_mesh() {
     assert_all_losses(Topology::Farms, 60, 1);
