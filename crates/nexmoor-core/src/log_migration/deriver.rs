@@ -10,6 +10,7 @@ use alloc::vec::Vec;
 use super::derivation::{derive_first_state, derive_table, is_plan_bounded};
 use super::publish_request;
 use crate::crypto::Digest;
+use crate::manifest::Sites;
 use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::storage::EarlierLog;
@@ -32,6 +33,8 @@ struct JobKey {
 
 struct Job {
     request: Arc<Signed<DerivationRequest>>,
+    /// What a certificate of this member's site needs.
+    threshold: Threshold,
     /// The statement, once its table is stored.
     derivation: Option<Derivation>,
     /// Whether the latest copy of the request needs no more work.
@@ -44,6 +47,8 @@ pub(super) struct Deriver {
     own_ids: Vec<Digest>,
     /// The latest request of each key.
     jobs: BTreeMap<JobKey, Job>,
+    /// The sites with the reserve, of each region that has asked this device although it is in no planned site.
+    extended_sites: BTreeMap<ZoneId, Sites>,
 }
 
 impl Deriver {
@@ -52,7 +57,7 @@ impl Deriver {
         let states = logs.iter().flat_map(EarlierLog::list_states).map(|(_, table)| Arc::new(table));
         let own = logs.iter().flat_map(EarlierLog::list_entry_tables).cloned().chain(states);
         let tables = BTreeMap::from_iter(own.map(|table| (table.get_id(), table)));
-        Self { own_ids: tables.keys().copied().collect(), tables, jobs: BTreeMap::new() }
+        Self { own_ids: tables.keys().copied().collect(), tables, jobs: BTreeMap::new(), extended_sites: BTreeMap::new() }
     }
 
     fn is_needed(&self, id: Digest) -> bool {
@@ -90,17 +95,18 @@ impl Deriver {
     ) {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
         let (DerivationRequest { proposer, plan }, requester) = (&request.content, header.author);
-        let Some(site) = configuration.get_sites(&mesh, plan.region).find_site(runtime.environment.node)
-        else {
-            return;
-        };
-        if !(if is_leading { requester == *proposer } else { site.contains(requester) })
-            || !configuration.list_proposers().contains(proposer)
+        if !configuration.list_proposers().contains(proposer)
             || !is_plan_bounded(&mesh, plan)
             || !runtime.environment.verify_value(request)
         {
             return;
         }
+        let find_threshold = |sites: &Sites| Some(Threshold::for_batch(&mesh, sites, sites.find_site(runtime.environment.node)?));
+        let threshold = find_threshold(configuration.get_sites(&mesh, plan.region)).or_else(|| {
+            find_threshold(self.extended_sites.entry(plan.region).or_insert_with(|| mesh.list_sites_with_reserve(plan.region)))
+        });
+        let is_authorized = |threshold: &Threshold| if is_leading { requester == *proposer } else { threshold.members.contains(&requester) };
+        let Some(threshold) = threshold.filter(is_authorized) else { return };
         let key = JobKey { is_leading, region: plan.region, requester, proposer: *proposer };
         let previous = self
             .jobs
@@ -110,7 +116,7 @@ impl Deriver {
             runtime.send_confirmation(requester, header.statement, ConfirmationStatus::Working);
         }
         let derivation = previous.and_then(|job| job.derivation);
-        self.jobs.insert(key, Job { request: request.clone(), derivation, is_finished: false });
+        self.jobs.insert(key, Job { request: request.clone(), threshold, derivation, is_finished: false });
         let mut tables = core::mem::take(&mut self.tables);
         tables.retain(|id, _| self.own_ids.contains(id) || self.is_needed(*id));
         self.tables = tables;
@@ -158,13 +164,11 @@ impl Job {
     fn send_answer(&mut self, runtime: &mut Runtime, key: JobKey) -> Option<()> {
         let (mesh, derivation) = (runtime.environment.mesh.clone(), self.derivation.as_ref()?);
         if key.is_leading {
-            let sites = mesh.get_first_configuration().get_sites(&mesh, key.region);
-            let threshold = Threshold::for_batch(&mesh, sites, sites.find_site(runtime.environment.node)?);
             let build_body =
                 || RequestBody::LogMigration(LogMigrationRequest::SignDerivation(self.request.clone()));
             let certified = runtime.poll_certificate(
                 Topic::SignDerivation(derivation.plan),
-                threshold,
+                self.threshold.clone(),
                 derivation,
                 build_body,
             )?;

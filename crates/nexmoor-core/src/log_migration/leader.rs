@@ -6,12 +6,13 @@ use alloc::vec::Vec;
 
 use super::collector::ReportCollector;
 use super::derivation::omit_recovered_copies;
-use super::proposal::{build_proposal, find_signing_site, select_derivations, verify_derivation};
+use super::proposal::{build_proposal, find_signing_site, seat_reserve, select_derivations, verify_derivation};
 use super::publish_request;
 use super::selection::Inheritance;
 use crate::Instant;
 use crate::agreement::{Proposer, ProposerEvent, poll_decision};
 use crate::crypto::Digest;
+use crate::manifest::{Configuration, Sites};
 use crate::rpc::Topic;
 use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
@@ -25,8 +26,8 @@ use crate::wire::{
 /// The stalls after which a recovery gives up on a table that too few reporters list. Restarted devices must then submit again.
 const MAX_STALL_COUNT: u32 = 2;
 
-/// The table of each region, and the certificates for all of them.
-type DerivedTables = (Vec<Digest>, Vec<DerivationCertificate>);
+/// The table of each region, the certificates for all of them, and the configuration with their signers.
+type DerivedTables = (Vec<Digest>, Vec<DerivationCertificate>, Configuration);
 
 pub(super) struct LogMigrationLeader {
     pub proposer: Proposer,
@@ -37,14 +38,16 @@ pub(super) struct LogMigrationLeader {
     stall_counts: BTreeMap<Digest, u32>,
     /// The latest request for each region, by its index.
     requests: BTreeMap<usize, Arc<Signed<DerivationRequest>>>,
+    /// The sites that are asked in each region whose derivation has stalled, by its index. They include the reserve.
+    extended_sites: BTreeMap<usize, Sites>,
     /// The latest verified certificate of each site, by the indexes of its region and itself.
     derivations: BTreeMap<(usize, usize), DerivationCertificate>,
 }
 
 impl LogMigrationLeader {
     pub fn new(start_time: Instant) -> Self {
-        let (proposer, stall, stall_counts, requests, derivations) = Default::default();
-        Self { proposer, start_time, stall, stall_counts, requests, derivations }
+        let (proposer, stall, stall_counts, requests, extended_sites, derivations) = Default::default();
+        Self { proposer, start_time, stall, stall_counts, requests, extended_sites, derivations }
     }
 
     pub fn handle_derivation(&mut self, runtime: &Runtime, certificate: &DerivationCertificate) -> Verdict {
@@ -54,7 +57,8 @@ impl LogMigrationLeader {
         let Some((&region_index, _)) = self.requests.iter().find(|(_, request)| is_requested(request)) else {
             return Verdict::Done;
         };
-        let sites = &runtime.environment.mesh.get_first_configuration().regions[region_index];
+        let planned = &runtime.environment.mesh.get_first_configuration().regions[region_index];
+        let sites = self.extended_sites.get(&region_index).unwrap_or(planned);
         let site_index = find_signing_site(sites, certificate)
             .filter(|_| verify_derivation(&runtime.environment, sites, certificate));
         let Some(site_index) = site_index else { return Verdict::Garbled };
@@ -68,12 +72,17 @@ impl LogMigrationLeader {
         runtime: &mut Runtime,
         inheritance: &Inheritance,
     ) -> Result<DerivedTables, Vec<Arc<DerivationPlan>>> {
-        let (configuration, plans) = (runtime.get_configuration(), &inheritance.plans);
+        let (mesh, plans) = (runtime.environment.mesh.clone(), &inheritance.plans);
+        let mut configuration = Configuration::clone(mesh.get_first_configuration());
         let (mut tables, mut certificates, mut pending) = (Vec::new(), Vec::new(), Vec::new());
-        for (region_index, (plan, sites)) in plans.iter().zip(&configuration.regions).enumerate() {
+        for (region_index, (plan, planned)) in plans.iter().zip(&mut configuration.regions).enumerate() {
+            if self.stall_counts.contains_key(&plan.compute_digest()) {
+                self.extended_sites.entry(region_index).or_insert_with(|| mesh.list_sites_with_reserve(plan.region));
+            }
+            let sites = &self.extended_sites.get(&region_index).unwrap_or(planned).clone();
             let has_stalled = self.stall_counts.get(&plan.compute_digest()) >= Some(&MAX_STALL_COUNT);
             let reduced =
-                has_stalled.then(|| omit_recovered_copies(&runtime.environment.mesh, plan)).flatten();
+                has_stalled.then(|| omit_recovered_copies(&mesh, plan)).flatten();
             let plan = &reduced.map_or_else(|| plan.clone(), Arc::new);
             let (id, held) =
                 (plan.compute_digest(), self.derivations.range((region_index, 0)..(region_index + 1, 0)));
@@ -81,6 +90,7 @@ impl LogMigrationLeader {
                 select_derivations(sites, id, &Vec::from_iter(held.map(|(_, held)| held.clone())))
             {
                 tables.extend(selected.first().map(|first| first.content.table));
+                seat_reserve(planned, sites, &selected);
                 certificates.extend(selected.into_iter().cloned());
                 continue;
             }
@@ -107,7 +117,7 @@ impl LogMigrationLeader {
                 }
             }
         }
-        if pending.is_empty() { Ok((tables, certificates)) } else { Err(pending) }
+        if pending.is_empty() { Ok((tables, certificates, configuration)) } else { Err(pending) }
     }
 
     /// Returns whether the derivations have timed out once more. The timeout doubles, so slow ones end too.
@@ -126,7 +136,7 @@ impl LogMigrationLeader {
     fn update_candidate(&mut self, runtime: &mut Runtime, collector: &mut ReportCollector) -> Option<()> {
         collector.request_reports(runtime);
         let (inheritance, reports) = collector.selection.as_ref()?;
-        let (tables, derivations) = match self.poll_derivations(runtime, inheritance) {
+        let (tables, derivations, configuration) = match self.poll_derivations(runtime, inheritance) {
             Ok(derived) => derived,
             Err(pending) => {
                 if self.poll_stall(runtime) {
@@ -138,7 +148,7 @@ impl LogMigrationLeader {
                 return None;
             }
         };
-        let proposal = Arc::new(build_proposal(runtime, inheritance, tables));
+        let proposal = Arc::new(build_proposal(runtime, inheritance, tables, &configuration));
         if self.proposer.get_candidate().is_none_or(|candidate| *candidate.get_proposal() != proposal) {
             let (reports, checkpoint) = (reports.clone(), inheritance.checkpoint.clone());
             self.proposer.handle_event(ProposerEvent::Proposed(Justification::LogMigration(Arc::new(

@@ -11,7 +11,7 @@ use super::selection::{Inheritance, ReportSet};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::manifest::ConfigurationChange;
-use crate::manifest::{Sites, get_log_version};
+use crate::manifest::{Configuration, Sites, get_log_version};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::{
@@ -76,8 +76,18 @@ pub(super) fn select_derivations<'a>(
     })
 }
 
-/// Returns the proposal with `tables`. In a recovery, it also depends on this device's clock.
-pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, tables: Vec<Digest>) -> Proposal {
+/// Lets the reserve among `sites` take the place of the last of the `planned` ones that has signed none of `selected`, if
+/// the reserve has signed one. So both holders of the table are sites of the first decision.
+pub(super) fn seat_reserve(planned: &mut Sites, sites: &Sites, selected: &[&DerivationCertificate]) {
+    let has_signed = |index| selected.iter().any(|certificate| find_signing_site(sites, certificate) == Some(index));
+    let site_count = planned.0.len();
+    if has_signed(site_count) && let Some(index) = (0..site_count).rfind(|index| !has_signed(*index)) {
+        planned.0[index] = sites.0[site_count].clone();
+    }
+}
+
+/// Returns the proposal with `tables` and `configuration`. In a recovery, it also depends on this device's clock.
+pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, tables: Vec<Digest>, configuration: &Configuration) -> Proposal {
     let (mesh, checkpoint) = (&runtime.environment.mesh, inheritance.checkpoint.clone().unwrap_or_default());
     let policy = mesh.get_policy();
     let is_reset = mesh.get_manifest().lineage.cycle_reset.is_some_and(|reset| {
@@ -92,9 +102,7 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         tables,
         // A decision with a configuration reaches every device.
         configuration: Some(Arc::new(ConfigurationChange::new(
-            mesh.get_first_configuration(),
-            mesh.get_first_configuration(),
-        ))),
+mesh.get_first_configuration(), configuration        ))),
         configuration_round: mesh.get_base_round(),
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
         missing_since: inheritance.missing_for.clone(),
@@ -110,18 +118,24 @@ fn recompute_proposal(runtime: &Runtime, log_migration: &LogMigration) -> Option
     reports.is_sorted_by(|first, second| first.content.node < second.content.node).then_some(())?;
     let find_checkpoint = |id| checkpoint.clone().filter(|checkpoint| checkpoint.compute_id() == id);
     let inheritance = ReportSet::new(mesh, reports).select_inheritance(find_checkpoint)?;
-    let mut tables = Vec::new();
-    for (plan, sites) in inheritance.plans.iter().zip(&mesh.get_first_configuration().regions) {
-        let selected = select_derivations(sites, plan.compute_digest(), derivations).or_else(|| {
-            select_derivations(sites, omit_recovered_copies(mesh, plan)?.compute_digest(), derivations)
-        })?;
+    let (mut tables, mut configuration) = (Vec::new(), Configuration::clone(mesh.get_first_configuration()));
+    for (plan, planned) in inheritance.plans.iter().zip(&mut configuration.regions) {
+        let select_among = |sites: Sites| {
+            let selected = select_derivations(&sites, plan.compute_digest(), derivations).or_else(|| {
+                select_derivations(&sites, omit_recovered_copies(mesh, plan)?.compute_digest(), derivations)
+            })?;
+            Some((sites, selected))
+        };
+        let (sites, selected) =
+            select_among(planned.clone()).or_else(|| select_among(mesh.list_sites_with_reserve(plan.region)))?;
         selected
             .iter()
-            .all(|certificate| verify_derivation(&runtime.environment, sites, certificate))
+            .all(|certificate| verify_derivation(&runtime.environment, &sites, certificate))
             .then_some(())?;
         tables.push(selected.first()?.content.table);
+        seat_reserve(planned, &sites, &selected);
     }
-    Some(build_proposal(runtime, &inheritance, tables))
+    Some(build_proposal(runtime, &inheritance, tables, &configuration))
 }
 
 /// Returns whether this device computes the proposal of `log_migration` from its signed parts.

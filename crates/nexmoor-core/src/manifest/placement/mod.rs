@@ -52,6 +52,20 @@ impl Mesh {
     pub(crate) fn can_replace_members(&self) -> bool {
         self.get_node_count() > COUNCIL_SIZE
     }
+
+    /// Returns the planned sites of `region`, and then its reserve site if it has several and enough further devices. That one
+    /// can store the table of a log migration, before which no round can replace a failed member. It costs a path search.
+    pub(crate) fn list_sites_with_reserve(&self, region: ZoneId) -> Sites {
+        let planned = self.get_first_configuration();
+        let mut sites = planned.get_sites(self, region).clone();
+        if sites.0.len() > 1 {
+            let busy = planned.list_committees().flat_map(|committee| &committee.members).copied().collect();
+            let reserve = Selector { busy, ..Selector::new(self, &|_| false) }.select_site(region, &sites, sites.0.len());
+            let is_whole = reserve.members.len() == get_site_size(self) && find_pair(self, &reserve.members).is_some();
+            sites.0.extend(is_whole.then_some(reserve));
+        }
+        sites
+    }
 }
 
 impl Committee {

@@ -309,3 +309,22 @@ fn random_changes_of_regions_keep_the_inputs_of_devices_that_are_off_or_wiped() 
         list_binding_rounds(&simulation);
     }
 }
+
+/// Three members of each of two sites fail after `update-manifest` has checked them, so that only one site can sign.
+#[test]
+fn a_switch_survives_the_loss_of_two_sites_after_its_check() {
+    let edges = (0..40).flat_map(|index| [1, 2, 7].map(|step| (index, (index + step) % 40)));
+    let scenario = crate::support::create_scenario(40, edges).add_readings(0, |index| vec![index.into()]);
+    for site_indexes in [[0, 1], [0, 2], [1, 2]] {
+        let mut simulation = start_simulation(&scenario, 1);
+        let planned = simulation.get_mesh().get_first_configuration().clone();
+        let sites = &planned.regions[0].0;
+        let dead = Vec::from_iter(site_indexes.iter().flat_map(|index| &sites[*index].members[2..]).copied());
+        let entry = (0..40).map(NodeId).find(|device| !dead.contains(device)).unwrap();
+        submit_update(&mut simulation, &scenario.deployment, entry.0);
+        dead.iter().for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device.0, 1e6));
+        wait_for_value(&mut simulation, 2, 19.5, 200.0);
+        check_settled_values(&simulation, 2, 19.5);
+        list_binding_rounds(&simulation);
+    }
+}
