@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Ancestry, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory, PinnedCommittees};
+use nexmoor_core::manifest::{
+    Ancestry, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory, PinnedCommittees,
+};
 use nexmoor_core::wire::{NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 

@@ -110,6 +110,7 @@ impl Agent {
             agent.distribution.accept_manifest(now, manifest.clone())?;
             let switch_time = agent.get_mesh_time(now) + agent.estimate_switch_delay(now, &manifest);
             let next = manifest.to_manifest().ok();
+            next.iter().for_each(|next| agent.distribution.set_next_policy(&next.workflow.policy));
             let running_version = agent.get_mesh().get_manifest().version;
             let is_abandoned = next.as_ref().is_some_and(|next| {
                 next.get_epoch_version() > running_version || agent.misreads_log(next, switch_time)

@@ -28,7 +28,7 @@ pub use self::readiness::{Readiness, ReadinessError};
 pub use self::summary::ManifestSummary;
 use crate::crypto::Verifier;
 use crate::link::Links;
-use crate::manifest::{DescentError, KeyPrefix, MAX_CHUNK_BYTES, ManifestHeader, SignedManifest};
+use crate::manifest::{DescentError, KeyPrefix, MAX_CHUNK_BYTES, ManifestHeader, Policy, SignedManifest};
 use crate::time::Duration;
 use crate::timing::Timing;
 use crate::{Instant, Mesh};
@@ -121,6 +121,8 @@ struct Update {
     abandons_council: bool,
     /// It is known once the manifest is stored, if that continues the state of some stage and this device [`can_follow_council`].
     handover: Option<StateHandover>,
+    /// The manifest's policy, once that is stored, if it continues the cycle numbers across a change of schedule.
+    policy: Option<Policy>,
     postponement: Postponement,
     phase: Phase,
 }
@@ -316,6 +318,22 @@ impl Distribution {
         self.update.iter_mut().for_each(|update| update.handover = update.handover.or(Some(handover)));
     }
 
+    /// Sets [`Update::policy`] from the `policy` of the stored manifest.
+    pub fn set_next_policy(&mut self, policy: &Policy) {
+        if let Some(update) = self.update.as_mut().filter(|_| !policy.segments.is_empty()) {
+            update.policy = Some(policy.clone());
+        }
+    }
+
+    /// Returns whether the stored manifest gives the running cycle's number to a cycle after `mesh_time`, as during a late
+    /// switch to a longer period. No number is bound twice, so a binding round now would cost that whole cycle.
+    pub fn is_cycle_number_reserved(&self, mesh_time: Duration) -> bool {
+        let next = self.update.as_ref().and_then(|update| update.policy.as_ref());
+        next.is_some_and(|next| {
+            next.locate_cycle(mesh_time).0 < self.mesh.get_policy().locate_cycle(mesh_time).0
+        })
+    }
+
     /// Makes the activation delay suffice for the switch.
     pub fn cancel_state_handover(&mut self) {
         self.update.iter_mut().for_each(|update| update.handover = None);
@@ -341,6 +359,7 @@ impl Distribution {
             progress_time: now,
             abandons_council,
             handover: None,
+            policy: None,
             postponement: Postponement::new(now, &self.timing),
             phase,
         });

@@ -57,7 +57,12 @@ impl Deriver {
         let states = logs.iter().flat_map(EarlierLog::list_states).map(|(_, table)| Arc::new(table));
         let own = logs.iter().flat_map(EarlierLog::list_entry_tables).cloned().chain(states);
         let tables = BTreeMap::from_iter(own.map(|table| (table.get_id(), table)));
-        Self { own_ids: tables.keys().copied().collect(), tables, jobs: BTreeMap::new(), extended_sites: BTreeMap::new() }
+        Self {
+            own_ids: tables.keys().copied().collect(),
+            tables,
+            jobs: BTreeMap::new(),
+            extended_sites: BTreeMap::new(),
+        }
     }
 
     fn is_needed(&self, id: Digest) -> bool {
@@ -101,11 +106,19 @@ impl Deriver {
         {
             return;
         }
-        let find_threshold = |sites: &Sites| Some(Threshold::for_batch(&mesh, sites, sites.find_site(runtime.environment.node)?));
+        let find_threshold = |sites: &Sites| {
+            Some(Threshold::for_batch(&mesh, sites, sites.find_site(runtime.environment.node)?))
+        };
         let threshold = find_threshold(configuration.get_sites(&mesh, plan.region)).or_else(|| {
-            find_threshold(self.extended_sites.entry(plan.region).or_insert_with(|| mesh.list_sites_with_reserve(plan.region)))
+            find_threshold(
+                self.extended_sites
+                    .entry(plan.region)
+                    .or_insert_with(|| mesh.list_sites_with_reserve(plan.region)),
+            )
         });
-        let is_authorized = |threshold: &Threshold| if is_leading { requester == *proposer } else { threshold.members.contains(&requester) };
+        let is_authorized = |threshold: &Threshold| {
+            if is_leading { requester == *proposer } else { threshold.members.contains(&requester) }
+        };
         let Some(threshold) = threshold.filter(is_authorized) else { return };
         let key = JobKey { is_leading, region: plan.region, requester, proposer: *proposer };
         let previous = self

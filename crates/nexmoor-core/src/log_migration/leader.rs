@@ -6,7 +6,9 @@ use alloc::vec::Vec;
 
 use super::collector::ReportCollector;
 use super::derivation::omit_recovered_copies;
-use super::proposal::{build_proposal, find_signing_site, seat_reserve, select_derivations, verify_derivation};
+use super::proposal::{
+    build_proposal, find_signing_site, seat_reserve, select_derivations, verify_derivation,
+};
 use super::publish_request;
 use super::selection::Inheritance;
 use crate::Instant;
@@ -77,12 +79,13 @@ impl LogMigrationLeader {
         let (mut tables, mut certificates, mut pending) = (Vec::new(), Vec::new(), Vec::new());
         for (region_index, (plan, planned)) in plans.iter().zip(&mut configuration.regions).enumerate() {
             if self.stall_counts.contains_key(&plan.compute_digest()) {
-                self.extended_sites.entry(region_index).or_insert_with(|| mesh.list_sites_with_reserve(plan.region));
+                self.extended_sites
+                    .entry(region_index)
+                    .or_insert_with(|| mesh.list_sites_with_reserve(plan.region));
             }
             let sites = &self.extended_sites.get(&region_index).unwrap_or(planned).clone();
             let has_stalled = self.stall_counts.get(&plan.compute_digest()) >= Some(&MAX_STALL_COUNT);
-            let reduced =
-                has_stalled.then(|| omit_recovered_copies(&mesh, plan)).flatten();
+            let reduced = has_stalled.then(|| omit_recovered_copies(&mesh, plan)).flatten();
             let plan = &reduced.map_or_else(|| plan.clone(), Arc::new);
             let (id, held) =
                 (plan.compute_digest(), self.derivations.range((region_index, 0)..(region_index + 1, 0)));

@@ -79,15 +79,23 @@ pub(super) fn select_derivations<'a>(
 /// Lets the reserve among `sites` take the place of the last of the `planned` ones that has signed none of `selected`, if
 /// the reserve has signed one. So both holders of the table are sites of the first decision.
 pub(super) fn seat_reserve(planned: &mut Sites, sites: &Sites, selected: &[&DerivationCertificate]) {
-    let has_signed = |index| selected.iter().any(|certificate| find_signing_site(sites, certificate) == Some(index));
+    let has_signed =
+        |index| selected.iter().any(|certificate| find_signing_site(sites, certificate) == Some(index));
     let site_count = planned.0.len();
-    if has_signed(site_count) && let Some(index) = (0..site_count).rfind(|index| !has_signed(*index)) {
+    if has_signed(site_count)
+        && let Some(index) = (0..site_count).rfind(|index| !has_signed(*index))
+    {
         planned.0[index] = sites.0[site_count].clone();
     }
 }
 
 /// Returns the proposal with `tables` and `configuration`. In a recovery, it also depends on this device's clock.
-pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, tables: Vec<Digest>, configuration: &Configuration) -> Proposal {
+pub(super) fn build_proposal(
+    runtime: &Runtime,
+    inheritance: &Inheritance,
+    tables: Vec<Digest>,
+    configuration: &Configuration,
+) -> Proposal {
     let (mesh, checkpoint) = (&runtime.environment.mesh, inheritance.checkpoint.clone().unwrap_or_default());
     let policy = mesh.get_policy();
     let is_reset = mesh.get_manifest().lineage.cycle_reset.is_some_and(|reset| {
@@ -102,7 +110,9 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         tables,
         // A decision with a configuration reaches every device.
         configuration: Some(Arc::new(ConfigurationChange::new(
-mesh.get_first_configuration(), configuration        ))),
+            mesh.get_first_configuration(),
+            configuration,
+        ))),
         configuration_round: mesh.get_base_round(),
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
         missing_since: inheritance.missing_for.clone(),
@@ -126,8 +136,8 @@ fn recompute_proposal(runtime: &Runtime, log_migration: &LogMigration) -> Option
             })?;
             Some((sites, selected))
         };
-        let (sites, selected) =
-            select_among(planned.clone()).or_else(|| select_among(mesh.list_sites_with_reserve(plan.region)))?;
+        let (sites, selected) = select_among(planned.clone())
+            .or_else(|| select_among(mesh.list_sites_with_reserve(plan.region)))?;
         selected
             .iter()
             .all(|certificate| verify_derivation(&runtime.environment, &sites, certificate))

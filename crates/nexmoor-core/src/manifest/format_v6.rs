@@ -19,7 +19,10 @@ pub(super) struct FieldsV6 {
 
 impl FieldsV6 {
     pub(super) fn from_manifest(manifest: &Manifest) -> Self {
-        Self { ancestry: manifest.lineage.ancestry.clone(), pinned_committees: manifest.lineage.pinned_committees.clone() }
+        Self {
+            ancestry: manifest.lineage.ancestry.clone(),
+            pinned_committees: manifest.lineage.pinned_committees.clone(),
+        }
     }
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {

@@ -30,7 +30,12 @@ pub(super) struct CouncilSearch<'a> {
 
 impl<'a> CouncilSearch<'a> {
     /// Starts from `members` toward a council that survives each farm, each site and any `loss_count` devices.
-    pub fn new(catalog: &LossCatalog<'_>, loss_count: usize, candidates: &'a [NodeId], members: &[NodeId]) -> Self {
+    pub fn new(
+        catalog: &LossCatalog<'_>,
+        loss_count: usize,
+        candidates: &'a [NodeId],
+        members: &[NodeId],
+    ) -> Self {
         let domains = catalog.domains.iter().map(|loss| (loss, 0));
         let cuts = catalog.cuts.iter().filter_map(|(cut, loss)| {
             let loss = loss.as_ref()?;

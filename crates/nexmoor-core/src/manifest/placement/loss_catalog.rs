@@ -43,12 +43,19 @@ pub(super) struct LossCatalog<'a> {
 
 impl<'a> LossCatalog<'a> {
     pub fn new(graph: &'a LiveGraph<'a>) -> Self {
-        Self { graph, domains: Vec::new(), cuts: BTreeMap::new(), starts: BTreeSet::new(), farms: BTreeSet::new() }
+        Self {
+            graph,
+            domains: Vec::new(),
+            cuts: BTreeMap::new(),
+            starts: BTreeSet::new(),
+            farms: BTreeSet::new(),
+        }
     }
 
     fn evaluate_loss(&self, failed: impl IntoIterator<Item = NodeId>) -> Option<Loss> {
         let (is_connected, spare_count) = self.graph.find_survivors(failed)?;
-        let disconnected = self.graph.mesh.get_nodes().filter(|node| !is_connected[node.to_index()]).collect();
+        let disconnected =
+            self.graph.mesh.get_nodes().filter(|node| !is_connected[node.to_index()]).collect();
         Some(Loss { disconnected, spare_count })
     }
 
@@ -81,14 +88,20 @@ impl<'a> LossCatalog<'a> {
         }
         self.add_farm(start);
         let nearest = self.graph.list_nearest(start, MAX_SEARCH_NODE_COUNT);
-        let mut areas = Vec::from(SEARCH_PERCENTS.map(|percent| nearest[..nearest.len() * percent / 100].to_vec()));
-        for landmark in nearest.iter().rev().step_by(nearest.len() / (2 * LANDMARK_COUNT) + 1).take(LANDMARK_COUNT) {
+        let mut areas =
+            Vec::from(SEARCH_PERCENTS.map(|percent| nearest[..nearest.len() * percent / 100].to_vec()));
+        for landmark in
+            nearest.iter().rev().step_by(nearest.len() / (2 * LANDMARK_COUNT) + 1).take(LANDMARK_COUNT)
+        {
             let mut ranks = vec![nearest.len(); self.graph.mesh.get_node_count()];
             let around_landmark = self.graph.list_nearest(*landmark, nearest.len());
             around_landmark.iter().enumerate().for_each(|(rank, node)| ranks[node.to_index()] = rank);
-            let get_key = |(rank, node): (usize, &NodeId)| (rank + nearest.len() - ranks[node.to_index()], *node);
+            let get_key =
+                |(rank, node): (usize, &NodeId)| (rank + nearest.len() - ranks[node.to_index()], *node);
             let area = crate::ids::collect_unique_ids(nearest.iter().enumerate().map(get_key)).into_iter();
-            areas.push(area.take(nearest.len() * LANDMARK_SEARCH_PERCENT / 100).map(|(_, node)| node).collect());
+            areas.push(
+                area.take(nearest.len() * LANDMARK_SEARCH_PERCENT / 100).map(|(_, node)| node).collect(),
+            );
         }
         for area in areas.iter().filter(|area| area.contains(&start)) {
             self.add_outer_cuts(Paths::new(self.graph, area), vec![start], 0, &mut BTreeSet::new());
@@ -138,7 +151,12 @@ impl<'a> LossCatalog<'a> {
 
     /// Returns the exposure of `members`, of which there are at most 128. It adds the cuts around `starts`, and the worst
     /// combination of cuts.
-    pub fn measure_exposure(&mut self, members: &[NodeId], starts: &[NodeId], margin: &Margin<'_>) -> Exposure {
+    pub fn measure_exposure(
+        &mut self,
+        members: &[NodeId],
+        starts: &[NodeId],
+        margin: &Margin<'_>,
+    ) -> Exposure {
         for start in starts {
             self.add_start(*start);
             for cut in self.graph.list_shared_cuts(*start, members) {
@@ -146,7 +164,8 @@ impl<'a> LossCatalog<'a> {
             }
         }
         let get_mask = |loss: &Loss| {
-            let bits = members.iter().map(|member| u128::from(loss.disconnected.binary_search(member).is_ok()));
+            let bits =
+                members.iter().map(|member| u128::from(loss.disconnected.binary_search(member).is_ok()));
             bits.rev().fold(0, |mask, bit| mask << 1 | bit)
         };
         let mut margins = BTreeMap::new();
@@ -176,7 +195,9 @@ impl<'a> LossCatalog<'a> {
             if disconnected_count + further_count <= total_spare_count {
                 worst = worst.min((cut.len() + further_count, cut.clone()));
             }
-            for ((_, part_mask), (part_count, part)) in parts.iter().filter(|((_, part), _)| part & !mask != 0) {
+            for ((_, part_mask), (part_count, part)) in
+                parts.iter().filter(|((_, part), _)| part & !mask != 0)
+            {
                 let size = cut.len() + part.iter().filter(|node| !cut.contains(node)).count();
                 if size < worst.0
                     && disconnected_count + part_count <= total_spare_count

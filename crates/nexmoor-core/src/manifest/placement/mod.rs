@@ -60,8 +60,13 @@ impl Mesh {
         let mut sites = planned.get_sites(self, region).clone();
         if sites.0.len() > 1 {
             let busy = planned.list_committees().flat_map(|committee| &committee.members).copied().collect();
-            let reserve = Selector { busy, ..Selector::new(self, &|_| false) }.select_site(region, &sites, sites.0.len());
-            let is_whole = reserve.members.len() == get_site_size(self) && find_pair(self, &reserve.members).is_some();
+            let reserve = Selector { busy, ..Selector::new(self, &|_| false) }.select_site(
+                region,
+                &sites,
+                sites.0.len(),
+            );
+            let is_whole =
+                reserve.members.len() == get_site_size(self) && find_pair(self, &reserve.members).is_some();
             sites.0.extend(is_whole.then_some(reserve));
         }
         sites

@@ -7,12 +7,12 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::COUNCIL_SIZE;
 use super::council_search::CouncilSearch;
 use super::cuts::{Exposure, FARM_SEARCH_NODE_COUNT, MAX_SEARCH_NODE_COUNT, TOLERATED_LOSS_COUNT};
 use super::loss_catalog::LossCatalog;
 use super::selection::{Selector, Shape};
 use super::spreading::{build_root_margin, get_council_shape};
-use super::COUNCIL_SIZE;
 use crate::manifest::{Committee, Configuration, PathSearch};
 use crate::{Mesh, NodeId};
 
@@ -53,7 +53,9 @@ impl PinnedCommittees {
     /// Returns the committees that survive more than those of `mesh`, which has no pinned ones.
     pub fn select_committees(mesh: &Mesh) -> Self {
         let (planned, mut selector) = (mesh.get_first_configuration(), Selector::new(mesh, &|_| false));
-        let Some(graph) = selector.build_live_graph().filter(|_| planned.council.members.len() == COUNCIL_SIZE) else {
+        let Some(graph) =
+            selector.build_live_graph().filter(|_| planned.council.members.len() == COUNCIL_SIZE)
+        else {
             return Self::default();
         };
         let mut catalog = LossCatalog::new(&graph);
@@ -68,7 +70,10 @@ impl PinnedCommittees {
         let count_margin = build_root_margin(mesh, &planned.roots[0]);
         let root = selector.improve_last_committee((&mut catalog, target), &planned.roots, &count_margin);
         let sites = (0..).zip(&planned.regions).filter_map(|(index, sites)| {
-            Some((index, selector.improve_last_committee((&mut catalog, target), &sites.0, &<[NodeId]>::len)?))
+            Some((
+                index,
+                selector.improve_last_committee((&mut catalog, target), &sites.0, &<[NodeId]>::len)?,
+            ))
         });
         Self { council, root, sites: sites.collect() }
     }
@@ -76,13 +81,20 @@ impl PinnedCommittees {
 
 impl Selector<'_> {
     /// Returns a council that is harder to cut off than `planned`, if it finds one, and the exposure of the better one.
-    fn improve_council(&self, catalog: &mut LossCatalog<'_>, planned: &[NodeId]) -> (Exposure, Option<Committee>) {
+    fn improve_council(
+        &self,
+        catalog: &mut LossCatalog<'_>,
+        planned: &[NodeId],
+    ) -> (Exposure, Option<Committee>) {
         let measure_exposure = |catalog: &mut LossCatalog<'_>, members: &[NodeId]| {
-            let margin = |connected: &[NodeId]| (connected.len() + TOLERATED_LOSS_COUNT + 1).saturating_sub(COUNCIL_SIZE);
+            let margin = |connected: &[NodeId]| {
+                (connected.len() + TOLERATED_LOSS_COUNT + 1).saturating_sub(COUNCIL_SIZE)
+            };
             catalog.measure_exposure(members, members, &margin)
         };
         let nearest = PathSearch::from_source(self.mesh, self.center).map(|(node, _)| node);
-        let candidates = Vec::from_iter(nearest.filter(|node| !self.is_lost(*node)).take(MAX_SEARCH_NODE_COUNT));
+        let candidates =
+            Vec::from_iter(nearest.filter(|node| !self.is_lost(*node)).take(MAX_SEARCH_NODE_COUNT));
         let shape = get_council_shape(self.center);
         let count_quorum_hops = |council: &Committee| {
             let search = PathSearch::new(self.mesh, [(self.center, 0)], |_| Some(1));
@@ -101,7 +113,8 @@ impl Selector<'_> {
                 if !target.justifies_spreading(measure_exposure(catalog, planned)) {
                     break;
                 }
-                let mut search = CouncilSearch::new(catalog, TOLERATED_LOSS_COUNT - shortfall, &candidates, &members);
+                let mut search =
+                    CouncilSearch::new(catalog, TOLERATED_LOSS_COUNT - shortfall, &candidates, &members);
                 if !search.meet_limits() {
                     break;
                 }
@@ -140,7 +153,8 @@ impl Selector<'_> {
                 committees().map(|committee| count_margin(&list_connected(committee))).sum()
             };
             // The ends of a compact committee lie behind nearly every cut that takes several of its members.
-            let ends = committees().flat_map(|committee| [committee.members.first(), committee.members.last()]);
+            let ends =
+                committees().flat_map(|committee| [committee.members.first(), committee.members.last()]);
             let starts = Vec::from_iter(ends.flatten().copied());
             catalog.measure_exposure(&[&other_members[..], &last.members].concat(), &starts, &margin)
         };

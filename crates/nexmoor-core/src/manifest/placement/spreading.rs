@@ -66,7 +66,8 @@ impl<'a> Selector<'a> {
         let is_eligible = |node: &NodeId| !self.is_lost(*node) && !shape.others.contains(node);
         let mut members = Vec::from_iter(Some(shape.anchor).filter(is_eligible));
         self.add_members(shape, &mut members, shape.size);
-        (members.len() == shape.size && find_pair(self.mesh, &members).is_some()).then(|| Committee::new(members))
+        (members.len() == shape.size && find_pair(self.mesh, &members).is_some())
+            .then(|| Committee::new(members))
     }
 
     /// Selects a compact council, or one that is spread out if a farm or fewer devices could cut off that one's quorum.
@@ -115,7 +116,10 @@ pub(super) fn get_council_shape(anchor: NodeId) -> Shape {
 }
 
 /// Returns a function that counts how many of the given members must fail to disable a root like `root`.
-pub(super) fn build_root_margin<'a>(mesh: &'a Mesh, root: &Committee) -> impl Fn(&[NodeId]) -> usize + use<'a> {
+pub(super) fn build_root_margin<'a>(
+    mesh: &'a Mesh,
+    root: &Committee,
+) -> impl Fn(&[NodeId]) -> usize + use<'a> {
     let threshold = Threshold::for_root_value(mesh, root).count;
     move |members| find_pair(mesh, members).map_or(0, |_| (members.len() + 1).saturating_sub(threshold))
 }

@@ -164,3 +164,40 @@ fn a_change_succeeds_past_a_first_proposer_with_corrupt_firmware() {
         assert!((answer.value.as_ref().unwrap()[0] - expected_value).abs() < 1e-9, "{mode:?}: {answer:?}");
     }
 }
+
+/// Returns whether a switch settles after all site members of a region but one have died.
+fn settles_with_sole_holder(is_table_withheld: bool) -> bool {
+    let edges = (0..96).flat_map(|index| [1, 2, 7].map(|step| (index, (index + step) % 96)));
+    let mut scenario = crate::support::create_scenario(96, edges).add_readings(0, |_| vec![1.0]);
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.region_size, policy.input_replicas) = (50, 6);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    let planned = simulation.get_mesh().get_first_configuration().clone();
+    let count_seats =
+        |members: &Vec<NodeId>| members.iter().filter(|node| planned.council.contains(**node)).count();
+    let members = planned.regions.iter().map(|sites| sites.list_members()).min_by_key(count_seats).unwrap();
+    let (holder, dead) = members.split_first().unwrap();
+    deployment.avoided = members.iter().map(|node| node.0.to_string()).collect();
+    simulation.plan_update(&deployment, &[]).unwrap();
+    dead.iter().for_each(|node| add_fault(&mut simulation, FaultKind::Crash, node.0, 1e6));
+    restart_under_manifest(&mut simulation, 2, (0..96).filter(|device| !dead.contains(&NodeId(*device))));
+    if is_table_withheld {
+        crate::schedules::edit_messages(
+            &mut simulation,
+            [*holder],
+            |message| !matches!(message, Message::Routed(Envelope { item: Item::LogMigration(LogMigrationReply::Table(_)), trail, .. }) if trail.is_empty()),
+        );
+    }
+    simulation.wait_until(400.0, |simulation| {
+        simulation.get_settled_value(*holder, 0).is_some()
+            && list_answers(simulation).any(|answer| get_version(answer) == 2)
+    })
+}
+
+/// An honest holder that is cut off looks the same, and has the only copy of acknowledged inputs.
+#[test]
+#[should_panic(expected = "the switch waits for the withheld table")]
+fn known_issue_a_switch_waits_for_the_only_holder_of_a_decided_table() {
+    assert!(settles_with_sole_holder(false), "the switch fails with an honest holder");
+    assert!(settles_with_sole_holder(true), "the switch waits for the withheld table");
+}

@@ -42,6 +42,13 @@ fn a_switch_after_the_new_period_began_repeats_no_number() {
 }
 
 #[test]
+fn a_stored_manifest_with_a_longer_period_keeps_the_numbers_of_its_cycles() {
+    // Cycle 24 begins at 240 s under both manifests, and cycle 25 at 250 s under the first and at 480 s under the second.
+    let rounds = change_period([10, 240], 245.0, 719.0);
+    assert_eq!(rounds[rounds.len() - 2..], [(24, 1), (25, 2)]);
+}
+
+#[test]
 #[should_panic(expected = "no binding round in the new period's cycle")]
 fn known_issue_a_switch_after_a_longer_period_began_leaves_a_cycle_unbound() {
     // The new period has a whole cycle from 480 to 720 s.

@@ -49,14 +49,14 @@ fn create_mesh(seed: u64) -> Simulation {
     Simulation::new(&generate_with(options, &overrides), seed).unwrap()
 }
 
-/// The last proposer asks a blocking minority of the council to conclude on the aggregate after `edit`, before the leader's
+/// The proposer at `rank` asks a blocking minority of the council to conclude on the aggregate after `edit`, before the leader's
 /// request arrives. Returns whether the honest devices settle the binding round within the cycle.
-fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
+fn settles_despite_rival(rank: usize, edit: fn(&mut Aggregate)) -> bool {
     let mut simulation = create_mesh(1);
     let mesh = simulation.get_mesh().clone();
     let configuration = mesh.get_first_configuration();
     let proposers = configuration.list_proposers();
-    let corrupt_node = proposers[proposers.len() - 1];
+    let corrupt_node = proposers[rank];
     let mut aggregate = wait_for_aggregate(&mut simulation);
     edit(&mut aggregate);
 
@@ -84,9 +84,20 @@ fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
 /// Other details stand for a second commit of the corrupt device's own unit. See `journal/bugs/rounds/K-D8.md`.
 #[test]
 fn a_corrupt_root_member_does_not_split_the_votes_on_an_iteration() {
-    assert!(settles_despite_rival(|_| {}), "a rival with the leader's aggregate blocks the conclusion");
+    assert!(settles_despite_rival(8, |_| {}), "a rival with the leader's aggregate blocks the conclusion");
     assert!(
-        settles_despite_rival(|aggregate| aggregate.details = Some(Digest::default())),
+        settles_despite_rival(8, |aggregate| aggregate.details = Some(Digest::default())),
+        "the binding heads stay partial"
+    );
+}
+
+/// A member signs for the leading proposer at once, and cannot know what that one has asked of the others.
+#[test]
+#[should_panic(expected = "the binding heads stay partial")]
+fn known_issue_a_corrupt_leading_proposer_splits_the_votes_on_an_iteration() {
+    assert!(settles_despite_rival(0, |_| {}), "a rival with the leader's aggregate blocks the conclusion");
+    assert!(
+        settles_despite_rival(0, |aggregate| aggregate.details = Some(Digest::default())),
         "the binding heads stay partial"
     );
 }

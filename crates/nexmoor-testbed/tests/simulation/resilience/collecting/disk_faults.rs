@@ -5,6 +5,7 @@ use nexmoor_core::manifest::Committee;
 use nexmoor_core::wire::Item;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{PERIOD_S, assert_total, generate_with, has_binding_answers, start_settled_mesh};
@@ -73,7 +74,20 @@ fn known_issue_council_members_with_slow_disks_are_not_replaced() {
 
 #[test]
 fn council_members_whose_disks_fill_one_after_another_are_replaced() {
+    fill_council_disks(create_dense_ring(NODE_COUNT));
+}
+
+/// A member is replaced once it is absent, and without replicas no round settles while a device is absent.
+#[test]
+#[should_panic(expected = "the full disks stop the binding rounds")]
+fn known_issue_council_members_with_full_disks_are_not_replaced_without_replicas() {
     let mut scenario = create_dense_ring(NODE_COUNT);
+    scenario.deployment.workflow.policy.input_replicas = 0;
+    fill_council_disks(scenario);
+}
+
+/// Fills the disks of six council members, two at a time, and asserts that the rounds go on with steady committees.
+fn fill_council_disks(mut scenario: Scenario) {
     scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(60);
     let mut simulation = start_settled_mesh(&scenario);
     let victims = simulation.get_mesh().get_first_configuration().council.members[10..].to_vec();
@@ -81,7 +95,7 @@ fn council_members_whose_disks_fill_one_after_another_are_replaced() {
     for pair in victims.chunks(2) {
         inject_fault(&mut simulation, FaultKind::FailingWrites, pair, 3600.0);
         simulation.run_for(240.0);
-        assert!(has_binding_answers(&simulation, observer));
+        assert!(has_binding_answers(&simulation, observer), "the full disks stop the binding rounds");
     }
     let configuration = simulation.get_status(observer).unwrap().configuration;
     simulation.run_for(180.0);

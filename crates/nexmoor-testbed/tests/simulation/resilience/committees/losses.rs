@@ -184,7 +184,10 @@ fn no_five_devices_cut_off_a_committee_of_sparse_meshes_that_allow_another_place
     ] {
         let mesh = build_mesh(&generate_mesh(topology, node_count, seed, PERIOD_S));
         for (kind, dead) in list_losses(&mesh) {
-            assert!(!is_beyond_repair(&mesh, &dead), "{dead:?} ({kind}) of {topology:?} {node_count}, seed {seed}");
+            assert!(
+                !is_beyond_repair(&mesh, &dead),
+                "{dead:?} ({kind}) of {topology:?} {node_count}, seed {seed}"
+            );
         }
     }
 }

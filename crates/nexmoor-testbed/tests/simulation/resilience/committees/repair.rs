@@ -145,6 +145,16 @@ fn the_seats_of_a_dead_farm_go_to_live_devices_once() {
     run.assert_binding_round();
 }
 
+/// The ten others cannot tell this loss from a partition in which the six and five corrupt members go on.
+#[test]
+#[should_panic(expected = "no round is decided without six council members")]
+fn known_issue_six_council_members_die_before_one_is_replaced() {
+    let mut run = Run::start(&generate_mesh(Topology::Grid, 49, 1, 60.0));
+    run.kill_council_members(6);
+    run.run_cycles(4);
+    assert!(run.list_unbound_nodes().is_empty(), "no round is decided without six council members");
+}
+
 #[test]
 fn members_that_die_one_or_two_at_a_time_are_all_replaced() {
     let mut run = Run::start(&generate_mesh(Topology::Grid, 49, 1, 60.0));
