@@ -21,7 +21,7 @@ use self::selection::{Selector, Shape};
 use self::spreading::{build_root_margin, measure_council};
 use super::{Alternates, Center, Committee, Configuration, Sites};
 use crate::wire::{Threshold, find_pair};
-use crate::{Mesh, NodeId};
+use crate::{Mesh, NodeId, ZoneId};
 
 /// In a mesh of up to this many devices, every device is a member of every committee.
 const COUNCIL_SIZE: usize = 16;

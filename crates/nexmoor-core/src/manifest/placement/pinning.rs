@@ -16,6 +16,8 @@ use super::spreading::{build_root_margin, get_council_shape};
 use crate::manifest::{Committee, Configuration, PathSearch};
 use crate::{Mesh, NodeId};
 
+/// The search takes seconds at 4,000 devices and grows with the square of their number, so a larger mesh is exempt.
+const MAX_NODE_COUNT: usize = 12_000;
 /// How often a council may turn out to lie behind further cuts before its search is given up.
 const MAX_ITERATION_COUNT: usize = 40;
 /// How many hops farther from the center the council's quorum may lie than the compact one's: about 2 s of a round on Wi-SUN.
@@ -53,9 +55,9 @@ impl PinnedCommittees {
     /// Returns the committees that survive more than those of `mesh`, which has no pinned ones.
     pub fn select_committees(mesh: &Mesh) -> Self {
         let (planned, mut selector) = (mesh.get_first_configuration(), Selector::new(mesh, &|_| false));
-        let Some(graph) =
-            selector.build_live_graph().filter(|_| planned.council.members.len() == COUNCIL_SIZE)
-        else {
+        let Some(graph) = selector.build_live_graph().filter(|_| {
+            planned.council.members.len() == COUNCIL_SIZE && mesh.get_node_count() <= MAX_NODE_COUNT
+        }) else {
             return Self::default();
         };
         let mut catalog = LossCatalog::new(&graph);

@@ -107,10 +107,13 @@ fn changes_links() {
     (0..DEVICE_COUNT).for_each(|index| add_link(&mut deployment, [index, (index + 3) % DEVICE_COUNT]));
     submit_update(&mut simulation, &deployment, 0);
     wait_for_value(&mut simulation, 2, 9.5, 60.0);
-    let neighbors = simulation.get_status(NodeId(0)).unwrap().neighbors;
-    let responsive =
-        neighbors.iter().filter(|neighbor| neighbor.is_responsive).map(|neighbor| neighbor.node.0);
-    assert_eq!(responsive.collect::<Vec<_>>(), [1, 3, 17, 19]);
+    let list_responsive = |simulation: &Simulation| {
+        let neighbors = simulation.get_status(NodeId(0)).unwrap().neighbors.into_iter();
+        Vec::from_iter(neighbors.filter(|neighbor| neighbor.is_responsive).map(|neighbor| neighbor.node.0))
+    };
+    // A round can settle before each link has repeated a lost handshake.
+    simulation.wait_until(10.0, |simulation| list_responsive(simulation).len() >= 4);
+    assert_eq!(list_responsive(&simulation), [1, 3, 17, 19]);
 }
 
 #[test]

@@ -43,9 +43,9 @@ fn a_switch_after_the_new_period_began_repeats_no_number() {
 
 #[test]
 fn a_stored_manifest_with_a_longer_period_keeps_the_numbers_of_its_cycles() {
-    // Cycle 24 begins at 240 s under both manifests, and cycle 25 at 250 s under the first and at 480 s under the second.
-    let rounds = change_period([10, 240], 245.0, 719.0);
-    assert_eq!(rounds[rounds.len() - 2..], [(24, 1), (25, 2)]);
+    // The switch follows 220 s. Cycles 21 and 22 begin at 210 and 220 s under the first manifest, and at 240 and 480 s under the second.
+    let rounds = change_period([10, 240], 205.0, 719.0);
+    assert_eq!(rounds[rounds.len() - 3..], [(20, 1), (21, 2), (22, 2)]);
 }
 
 #[test]

@@ -270,10 +270,16 @@ fn an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state() {
         while run.list_binding_reasons(GROUNDWATER) != [None] {
             run.run_until(0, run.simulation.get_time_s() + 0.05);
         }
-        (0..7).for_each(|device| add_fault(&mut run.simulation, kind.clone(), device, duration_s));
+        // No two of them are consecutive on the ring, which therefore stays connected.
+        let council = run.simulation.get_mesh().get_first_configuration().council.clone();
+        let mut victims = Vec::from_iter((0..20).filter(|device| council.contains(NodeId(*device))));
+        victims.dedup_by(|next, previous| *next == *previous + 1);
+        let victims = &victims[..6];
+        victims.iter().for_each(|device| add_fault(&mut run.simulation, kind.clone(), *device, duration_s));
         run.run_until(5, 0.0);
         assert_eq!(run.simulation.get_manifest_version(NodeId(20)), expected_version);
-        let lost = (0..7).filter(|_| expected_version == 1).map(|device| device.to_string()).collect();
+        let lost =
+            victims.iter().filter(|_| expected_version == 1).map(|device| device.to_string()).collect();
         let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost });
         submit_update(&mut run.simulation, &Deployment { new_epoch, ..scenario.deployment }, 20);
         run.run_until(9, 50.0);
