@@ -14,4 +14,4 @@
 
 **Test.** `a_plan_whose_sites_are_down_is_refused_until_it_avoids_their_members`, `a_rotation_avoids_the_devices_that_are_down_only_if_its_committees_need_that` and `a_change_that_needs_a_device_which_is_down_is_refused`.
 
-**Cost.** A manifest field, a planner option and a status field. An avoided device joins no committee until the next manifest. Devices that fail after the check can still stall the switch.
+**Cost.** A manifest field, a planner option and a status field. An avoided device joins no committee until the next manifest. Devices that fail after the check are [another bug](K52.md).

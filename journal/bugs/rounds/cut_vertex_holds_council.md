@@ -40,7 +40,7 @@ An integer program looked for 16 members of which no loss of k devices takes six
 | Another council might. | 39 |
 
 The second row is a proof, since further cuts only add constraints. The third is an upper bound: it ignores roots, sites and the cuts around the new members. A better council might tolerate at least one more device in 50 meshes.
-That placement was not built. Every agent would have to repeat its search, it needs a new `placement_version`, and it lengthens every round's routes.
+The planner now [searches for such committees](../../decisions/pinned-committees.md), which halves the share of the table above.
 
 A smaller quorum is no fix either. Ten survivors may include only five signers of the last decision, and five members may be corrupt.
 

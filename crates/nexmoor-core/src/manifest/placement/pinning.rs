@@ -20,7 +20,8 @@ use crate::{Mesh, NodeId};
 const MAX_NODE_COUNT: usize = 12_000;
 /// How often a council may turn out to lie behind further cuts before its search is given up.
 const MAX_ITERATION_COUNT: usize = 40;
-/// How many hops farther from the center the council's quorum may lie than the compact one's: about 2 s of a round on Wi-SUN.
+/// How many hops farther from the center the council may reach than the compact one: about 2 s of a round on Wi-SUN that
+/// needs its farthest member.
 /// It does not apply if a farm or two devices cut off the compact one.
 const MAX_ADDED_HOPS: u64 = 8;
 /// How many anchors, evenly spaced by their distance from the center, are tried for the last root or site.
@@ -98,14 +99,14 @@ impl Selector<'_> {
         let candidates =
             Vec::from_iter(nearest.filter(|node| !self.is_lost(*node)).take(MAX_SEARCH_NODE_COUNT));
         let shape = get_council_shape(self.center);
-        let count_quorum_hops = |council: &Committee| {
+        let count_farthest_hops = |council: &Committee| {
             let search = PathSearch::new(self.mesh, [(self.center, 0)], |_| Some(1));
             let mut members = search.filter(|(node, _)| council.contains(*node));
-            members.nth(usize::from(council.quorum) - 1).map_or(u64::MAX, |(_, hop_count)| hop_count)
+            members.nth(council.members.len() - 1).map_or(u64::MAX, |(_, hop_count)| hop_count)
         };
         let max_hops = match measure_exposure(catalog, planned) {
             Exposure { depends_on_farm: false, shortfall: 0..=3 } => {
-                count_quorum_hops(&Committee::new(planned.into())).saturating_add(MAX_ADDED_HOPS)
+                count_farthest_hops(&Committee::new(planned.into())).saturating_add(MAX_ADDED_HOPS)
             }
             _ => u64::MAX,
         };
@@ -125,7 +126,7 @@ impl Selector<'_> {
                 }
                 members = search.list_members();
                 let council = Committee::new(members.clone());
-                if members.len() < COUNCIL_SIZE || count_quorum_hops(&council) > max_hops {
+                if members.len() < COUNCIL_SIZE || count_farthest_hops(&council) > max_hops {
                     break;
                 }
                 if measure_exposure(catalog, &members) <= target {

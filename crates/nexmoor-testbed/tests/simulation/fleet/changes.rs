@@ -112,7 +112,7 @@ fn changes_links() {
         Vec::from_iter(neighbors.filter(|neighbor| neighbor.is_responsive).map(|neighbor| neighbor.node.0))
     };
     // A round can settle before each link has repeated a lost handshake.
-    simulation.wait_until(10.0, |simulation| list_responsive(simulation).len() >= 4);
+    assert!(simulation.wait_until(10.0, |simulation| list_responsive(simulation).len() >= 4));
     assert_eq!(list_responsive(&simulation), [1, 3, 17, 19]);
 }
 
