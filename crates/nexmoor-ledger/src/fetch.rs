@@ -7,6 +7,9 @@ use nexmoor_core::wire::PartKey;
 
 use crate::{ArchiveSource, LedgerError};
 
+/// The copies without further results that end a fetch. Most such rounds were replaced.
+pub(crate) const SAMPLE_COUNT: usize = 3;
+
 /// The pause after a pass over all holders starts at 2 s, and doubles this many times.
 const MAX_DOUBLING_COUNT: u32 = 8;
 /// From that pause on, a part of an old cycle waits this many times longer, since hundreds of those may be lost for good.
@@ -32,6 +35,7 @@ pub(crate) struct PartFetch {
     last_error: Option<String>,
     /// The longest valid copy that lacks a stage's result or its time. It is used if no holder has a complete one.
     unfinished_copy: Option<Vec<u8>>,
+    unfinished_count: usize,
 }
 
 impl PartFetch {
@@ -51,6 +55,7 @@ impl PartFetch {
             pause_s: 0.0..0.0,
             last_error: None,
             unfinished_copy: None,
+            unfinished_count: 0,
         }
     }
 
@@ -101,7 +106,7 @@ impl PartFetch {
     }
 
     /// Returns the part and the output of `verify_part`, once a copy has arrived that passes. A copy whose output fails
-    /// `is_complete` is returned only after every holder has been asked.
+    /// `is_complete` is returned only after every holder has been asked, or [`SAMPLE_COUNT`] have given such certificates.
     pub fn poll_part<T>(
         &mut self,
         source: &mut impl ArchiveSource,
@@ -114,7 +119,9 @@ impl PartFetch {
             return Ok(local_copy);
         }
         let holder_index = self.failure_count % self.holders.len();
-        if let Some(bytes) = self.unfinished_copy.take_if(|_| holder_index == 0) {
+        // A stored cycle still gets the results that other holders have, but not their times.
+        let has_sample = self.key.region.is_none() && self.unfinished_count >= SAMPLE_COUNT;
+        if let Some(bytes) = self.unfinished_copy.take_if(|_| holder_index == 0 || has_sample) {
             return verify_part(&bytes).map(|output| Some((bytes, output)));
         }
         let holder = &self.holders[holder_index];
@@ -125,6 +132,7 @@ impl PartFetch {
                 Ok(output) => match is_complete(&output) {
                     true => return Ok(Some((bytes, output))),
                     false => {
+                        self.unfinished_count += 1;
                         self.unfinished_copy =
                             self.unfinished_copy.take().into_iter().chain([bytes]).max_by_key(Vec::len)
                     }

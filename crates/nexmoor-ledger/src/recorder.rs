@@ -403,7 +403,10 @@ impl Recorder {
             let version = read_manifest_version(bytes)?;
             let manifest =
                 self.writer.read_manifest(version).inspect_err(|_| unknown_version = Some(version))?;
-            Ok((manifest.start_replay(registry, cycle, bytes)?, manifest))
+            let replay = manifest.start_replay(registry, cycle, bytes)?;
+            // An unfinished copy is accepted only after other holders have been asked, and no later round may name this one.
+            self.bound_cycles.insert(cycle);
+            Ok((replay, manifest))
         };
         let is_complete = |(replay, _): &(RoundReplay, _)| replay.find_unfinished_stage().is_none();
         let Some((certificates, (replay, manifest))) = fetch.parts[0].poll_part(
@@ -525,7 +528,7 @@ impl Recorder {
     }
 
     /// Returns a key that is highest for the cycle to poll first. Among the cycles after the latest known round, each gets
-    /// one holder's answer before any gets another, since they may all lack a round.
+    /// one holder's answer before any gets another, since they may all lack a round. An earlier one gets its first answer so.
     fn rank_cycle(&self, cycle: u64, report: &ArchiveReport) -> impl Ord + use<> {
         let failure_count = self
             .fetches
@@ -541,6 +544,7 @@ impl Recorder {
             is_urgent,
             self.has_known_round(cycle, report),
             is_after_latest.then_some(Reverse(failure_count)),
+            failure_count == 0,
         )
     }
 

@@ -9,15 +9,12 @@ use nexmoor_core::archive::{PartStatus, RoundReplay};
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::PartKey;
 
-use crate::fetch::{PartFetch, compute_pause_s};
+use crate::fetch::{PartFetch, SAMPLE_COUNT, compute_pause_s};
 use crate::ledger::Evidence;
 use crate::manifest::has_offers;
 use crate::receipts::RECEIPT_REGION;
 use crate::recorder::list_names;
 use crate::{ArchiveSource, LedgerError, LedgerManifest};
-
-/// The copies without further results that end a fetch. Most such rounds were replaced.
-const SAMPLE_COUNT: usize = 3;
 
 pub(crate) struct ResultFetch {
     cycle: u64,

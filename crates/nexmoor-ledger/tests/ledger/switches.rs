@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 
 use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
+use nexmoor_plan::KeyRole;
 use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::simulator::Simulation;
 
 use crate::billing::{VALVE, deliver_water, record_interval};
 use crate::offers::{find_offer_time_s, list_offered_devices};
 use crate::simulated_agent::SimulatedAgent;
-use crate::{TemporaryLedger, build_short_scenario};
+use crate::{TemporaryLedger, build_options, build_short_scenario};
 
 /// The switch happens at each time from before the decision of the run's cycle 2 until after its offers.
 #[test]
@@ -51,6 +54,36 @@ fn a_switch_during_the_binding_round_leaves_no_gap() {
     assert!(offer_counts.contains(&0) && offer_counts.contains(&9), "{offer_counts:?}");
     assert_eq!(gap_times_s, [0.0; 0]);
     assert!(missed_count > 0);
+}
+
+/// The epoch stops the council before it has concluded the heads, and the next cycles have no round. No later round names
+/// that cycle, and its holders have only an unfinished copy.
+#[test]
+fn a_round_that_a_rotation_of_the_operator_key_leaves_unfinished_is_recorded() {
+    let overrides = vec![("groundwater.method".into(), "jacobi".into())];
+    let options = GenerateOptions {
+        cycle_duration_s: 30.0,
+        input_window_s: 2.0,
+        overrides,
+        medium: Medium::Hopping,
+        loss: Some(0.2),
+        delay_ms: Some(30.0),
+        ..build_options(11, 12)
+    };
+    let (mut simulation, file) =
+        (Simulation::new(&generate_scenario(&options).unwrap(), 1).unwrap(), TemporaryLedger::new());
+    let mut recorder = file.create_recorder();
+    deliver_water(&mut simulation, VALVE, 25.0, Some(0.5));
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 60.0);
+    assert!(simulation.wait_until(30.0, |simulation| !list_offered_devices(simulation, 2).is_empty()));
+    let previous = simulation.get_running_plan(NodeId(0));
+    let plan = simulation.plan_key_rotation(&previous, KeyRole::Operator, Default::default()).unwrap();
+    simulation.submit_plan(NodeId(0), &plan, Default::default()).unwrap().unwrap();
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 400.0);
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    let row = rows.iter().find(|row| row.cycle == simulation.get_first_cycle() + 2);
+    assert_eq!(row.map(|row| row.duration_s), Some(None), "{rows:?}");
+    assert!(rows.last().unwrap().manifest_version > 1, "{rows:?}");
 }
 
 /// The valve claims cycle 0, and the switch ends the round of cycle 2. The valve may fail in that cycle, after which nothing
