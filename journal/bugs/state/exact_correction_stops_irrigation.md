@@ -10,4 +10,4 @@ Found by a model tester on running agents (`exact_correction_stops_irrigation`).
 
 **Cost.** An outage looks like a correction, and may now be one cycle shorter to pass for one.
 
-**Limit.** A correction that crosses one boundary looks like running clocks. By the code, a step of one to two periods that crosses two boundaries can still become permanent if the round timeout is short. The test's step of 1.5 periods does not.
+**Limit.** A correction that crosses one boundary looks like running clocks. A step of one to two periods that crosses two boundaries could therefore still become permanent, which [a later fix](short_correction_stops_irrigation.md) has ended.

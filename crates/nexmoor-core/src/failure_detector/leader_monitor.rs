@@ -3,6 +3,7 @@
 //! A stand-in's timeout begins anew in each round, so a leader that passes every test and does no work would otherwise
 //! cost that timeout in every cycle. Only a leader's neighbors can name it, and each judges by its own outcomes.
 
+use super::compute_leader_mask;
 use crate::Instant;
 use crate::environment::Environment;
 use crate::pipeline::{Outcomes, View, has_quorum};
@@ -101,6 +102,23 @@ fn is_served(runtime: &Runtime, outcomes: &Outcomes) -> bool {
         || outcomes.get_latest().is_some_and(|view| has_no_input(view) || keeps_up(view))
 }
 
+/// Tests each leader again whose latest test was delayed. Any other neighbor's next test is in the next cycle.
+fn retest_delayed_leaders(runtime: &mut Runtime) {
+    let mask = runtime
+        .transport
+        .forwarder
+        .detector
+        .neighbors
+        .compute_mask(|neighbor| neighbor.has_unconfirmed_delay());
+    if mask != 0 && !runtime.environment.is_congested() {
+        let mask = mask & compute_leader_mask(runtime);
+        for index in (0..u16::BITS as usize).filter(|index| mask >> index & 1 == 1) {
+            runtime.transport.forwarder.detector.neighbors.request_challenge(index, runtime.environment.now);
+            runtime.environment.request_pass();
+        }
+    }
+}
+
 impl LeaderMonitor {
     fn judge_cycle(&mut self, runtime: &mut Runtime, ended: &DueCycle) {
         let (environment, neighbors) =
@@ -143,6 +161,7 @@ impl LeaderMonitor {
     }
 
     pub fn advance_monitor(&mut self, runtime: &mut Runtime, outcomes: &Outcomes) {
+        retest_delayed_leaders(runtime);
         let due_cycle = runtime.environment.poll_due_cycle();
         if let Some(ended) = self.due.take_if(|due| Some(due.cycle) != due_cycle) {
             self.judge_cycle(runtime, &ended);

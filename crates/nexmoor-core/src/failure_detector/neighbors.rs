@@ -17,6 +17,8 @@ use crate::{Instant, NodeId};
 const MAX_CHALLENGE_INTERVAL: core::time::Duration = core::time::Duration::from_secs(1800);
 /// A neighbor that has failed its test is tested again after this many timeouts.
 const RETEST_TIMEOUT_COUNT: u32 = 3;
+/// A neighbor is slow, whatever its link's round trip, after this many [delayed tests](Neighbor::delayed_test_count) in a row.
+const MIN_DELAYED_TEST_COUNT: u8 = 2;
 
 /// A neighbor that returns twice within this many deadlines of the workflow is unstable, until it has stayed that long.
 const STABILITY_DEADLINE_COUNT: u32 = 2;
@@ -118,6 +120,9 @@ pub(crate) struct Neighbor {
     /// both do, since the estimate lags on an idle link, and an echo also waits in queues.
     has_slow_link: bool,
     has_late_echo: bool,
+    /// The consecutive echoes that have exceeded a request's timeout, without congestion or a new session to explain that.
+    /// The link acknowledges in time if the neighbor itself delays its messages.
+    delayed_test_count: u8,
     has_poor_link: bool,
     /// Whether a delivery takes about as long as planned.
     has_good_link: bool,
@@ -133,12 +138,12 @@ impl Neighbor {
         self.wrong_answer_time.is_some() || (self.violation_end.is_some() && !self.is_readmitted)
     }
 
-    /// Notes one of the two replies to the challenge. Once both have passed, the next challenge is in the next cycle.
+    /// Notes one of the two replies to the challenge. Once both have passed in time, the next challenge is in the next cycle.
     fn record_reply(&mut self, environment: &mut Environment, reply_index: usize) {
         self.has_returned[reply_index] = true;
         if self.has_returned == [true; 2] {
             (self.challenge, self.is_silent) = (None, false);
-            if self.wrong_answer_time.is_none() {
+            if self.wrong_answer_time.is_none() && self.delayed_test_count < MIN_DELAYED_TEST_COUNT {
                 let position = environment.get_cycle_position();
                 let remaining = position.period.saturating_sub(position.elapsed).min(MAX_CHALLENGE_INTERVAL);
                 // Until its test, a neighbor that has turned corrupt loses what it relays. Busy neighborhoods need longer.
@@ -178,6 +183,19 @@ impl Neighbor {
         !self.is_failed() && (self.challenge.is_some() || self.next_challenge.is_some_and(is_near))
     }
 
+    /// Returns whether its latest test has ended, and a further delayed one would make it slow.
+    pub fn has_unconfirmed_delay(&self) -> bool {
+        self.challenge.is_none()
+            && self.requested_challenge.is_none()
+            && (1..MIN_DELAYED_TEST_COUNT).contains(&self.delayed_test_count)
+    }
+
+    /// Returns whether the outstanding challenge was sent after the initial traffic of the session.
+    fn is_established(&self, environment: &Environment) -> bool {
+        let times = self.latest_connection.zip(self.challenge);
+        times.is_some_and(|((time, _), (_, sent))| sent > time + environment.timing.get_local_timeout())
+    }
+
     pub fn is_failed(&self) -> bool {
         self.is_unresponsive || self.is_silent || self.flood_end.is_some() || self.is_quarantined()
     }
@@ -192,11 +210,7 @@ fn compute_round_trip_limit(environment: &Environment, index: usize) -> Duration
 /// everything has to precede the window's batches. The first challenge of a session competes with those of a whole restart.
 fn compute_challenge_timeout(environment: &Environment, neighbor: &Neighbor) -> Duration {
     let (timing, window) = (environment.timing, environment.mesh.get_policy().input_window);
-    let is_established = neighbor
-        .latest_connection
-        .zip(neighbor.challenge)
-        .is_some_and(|((time, _), (_, sent))| sent > time + timing.get_local_timeout());
-    let timeout = match environment.mesh.has_collecting_sites() && is_established {
+    let timeout = match environment.mesh.has_collecting_sites() && neighbor.is_established(environment) {
         true => (window / 4).clamp(timing.get_timeout(0), timing.get_local_timeout()),
         false => timing.get_local_timeout(),
     };
@@ -229,7 +243,9 @@ impl Neighbors {
     /// the unstable and the slow ones do not count.
     pub fn compute_degraded_mask(&self) -> u16 {
         let degraded = self.compute_mask(|neighbor| {
-            neighbor.unstable_end.is_some() || (neighbor.has_slow_link && neighbor.has_late_echo)
+            neighbor.unstable_end.is_some()
+                || (neighbor.has_slow_link && neighbor.has_late_echo)
+                || neighbor.delayed_test_count >= MIN_DELAYED_TEST_COUNT
         });
         let has_good_link = self.compute_mask(|neighbor| !neighbor.is_failed()) & !degraded != 0;
         self.compute_mask(|neighbor| {
@@ -310,7 +326,7 @@ impl Neighbors {
         neighbor.latest_connection = Some((*now, neighbor.latest_connection.is_some()));
     }
 
-    /// Records that the neighbor at `index` has originated a garbled item, which no relay can have altered.
+    /// Records that the neighbor at `index` has originated a garbled item, which no relay can have altered, or has altered its relay test.
     pub fn record_garbled_item(&mut self, environment: &Environment, index: usize) {
         // It returns at the start of a cycle, where a change of the leader interrupts no binding round.
         let position = environment.get_cycle_position();
@@ -444,6 +460,11 @@ impl Neighbors {
         let neighbor = &mut self.0[index];
         let Some((_, sent)) = neighbor.challenge.filter(|(nonce, _)| *nonce == echo.nonce) else { return };
         neighbor.has_late_echo = environment.now > sent + compute_round_trip_limit(environment, index);
+        if environment.now <= sent + environment.timing.get_timeout(2) {
+            neighbor.delayed_test_count = 0;
+        } else if neighbor.is_established(environment) && !environment.is_congested() {
+            neighbor.delayed_test_count = neighbor.delayed_test_count.saturating_add(1);
+        }
         let is_correct = echo.known_answers == Echo::compute_known_answers(echo.nonce);
         // Firmware that passes a test which it used to fail has been repaired.
         neighbor.violation_end.take_if(|_| is_correct && neighbor.wrong_answer_time.is_some());

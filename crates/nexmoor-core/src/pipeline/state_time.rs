@@ -8,7 +8,7 @@ use crate::Reason;
 use crate::environment::Environment;
 use crate::stage::{BackwardStep, Context, StageError, StateTime};
 use crate::time::Duration;
-use crate::wire::{StateHeader, StateStatus};
+use crate::wire::{RoundHeader, StateHeader, StateStatus};
 
 /// A site signs a round's time with an error of up to two round timeouts.
 const TIME_ERROR_TIMEOUT_COUNT: u32 = 3;
@@ -20,11 +20,11 @@ pub(super) fn has_timed_state(environment: &Environment, stage_index: usize) -> 
     environment.mesh.get_policy().has_timed_state() && environment.stages[stage_index].get_state().is_some()
 }
 
-/// Returns `state` as a round reads it that fixes its inputs at `time`, and may bind `binding_cycle`. `previous` is what
-/// the preceding round has read, which knows of the rounds since the tables' state.
+/// Returns `state` as a round reads it that fixes its inputs at `time`, and may bind `binding_cycle`. `previous` is the
+/// header of the preceding round, which knows of the rounds since the tables' state.
 pub(super) fn observe_time(
     environment: &Environment,
-    (mut state, previous): (StateHeader, Option<&StateHeader>),
+    (mut state, previous): (StateHeader, Option<&RoundHeader>),
     time: Duration,
     binding_cycle: Option<u64>,
 ) -> StateHeader {
@@ -33,14 +33,21 @@ pub(super) fn observe_time(
     let [cycle, max_cycle] =
         [time, max_time].map(|time| binding_cycle.unwrap_or(policy.locate_cycle(time).0));
     let get_start_us = |cycle| u64::try_from(policy.get_cycle_start(cycle).as_micros()).unwrap_or(u64::MAX);
+    // Running clocks have a round in each period. A step back across two cycle boundaries follows the state's binding
+    // round, so it exceeds a period and a window, and so does its correction.
+    let (window, period) = policy.get_cycle_lengths(cycle);
+    let has_gap = previous.is_some_and(|previous| {
+        time.saturating_sub(Duration::from_secs(previous.inputs_fixed_s)) >= period + window
+    });
     for (index, status) in state.statuses.iter_mut().enumerate() {
         let Some(stored) = status.get_time().filter(|_| has_timed_state(environment, index)) else {
             continue;
         };
-        let carried = previous.and_then(|previous| previous.statuses.get(index)?.get_time());
+        let carried = previous.and_then(|previous| previous.state.statuses.get(index)?.get_time());
         let carried = carried.filter(|carried| carried.get_latest_cycle() == stored.get_latest_cycle());
         let backward_step = carried.unwrap_or(stored).backward_step;
-        let time = StateTime { backward_step, ..stored }.observe_cycle(cycle, max_cycle, get_start_us);
+        let time =
+            StateTime { backward_step, ..stored }.observe_cycle([cycle, max_cycle], has_gap, get_start_us);
         if time != stored {
             *status = StateStatus::Timed(time);
         }

@@ -55,11 +55,17 @@ impl StateTime {
     }
 
     /// Returns the time after a round in `cycle`. By the error of that round's clock, it may be in `max_cycle` instead.
-    /// `get_start_us` returns the Unix time at which a cycle starts.
+    /// `get_start_us` returns the Unix time at which a cycle starts. `has_gap` says that the time since the preceding round
+    /// is longer than running clocks explain, which the cycles alone show only if one is skipped.
     ///
     /// Only a forward step undoes a backward one. Clocks that run up to the state's time have not been corrected, so the
     /// earlier ones may have been ahead, and the state then includes cycles that never passed.
-    pub(crate) fn observe_cycle(self, cycle: u64, max_cycle: u64, get_start_us: impl Fn(u64) -> u64) -> Self {
+    pub(crate) fn observe_cycle(
+        self,
+        [cycle, max_cycle]: [u64; 2],
+        has_gap: bool,
+        get_start_us: impl Fn(u64) -> u64,
+    ) -> Self {
         let measure_us = |first: u64, end: u64| get_start_us(end).saturating_sub(get_start_us(first));
         let state_cycle = self.get_latest_cycle();
         let initial = BackwardStep { earliest_cycle: state_cycle, latest_cycle: state_cycle, length_us: 0 };
@@ -70,8 +76,11 @@ impl StateTime {
         // Both steps are measured between starts of cycles, so an exact correction may fall short by a period of each schedule.
         let margin_us =
             period_us.saturating_add(if former_period_us == period_us { 0 } else { former_period_us });
-        let max_advance_us =
-            measure_us(step.latest_cycle, cycle).saturating_add(if advance > 1 { margin_us } else { 0 });
+        let max_advance_us = measure_us(step.latest_cycle, cycle).saturating_add(if has_gap || advance > 1 {
+            margin_us
+        } else {
+            0
+        });
         let backward_step = if max_cycle < step.latest_cycle {
             Some(BackwardStep {
                 earliest_cycle: step.earliest_cycle.min(cycle),
@@ -112,7 +121,7 @@ mod tests {
 
     /// Returns whether the clocks contradict a state of cycle 100 after rounds in `cycles`.
     fn has_backward_step(cycles: impl IntoIterator<Item = u64>) -> bool {
-        let observe = |time: StateTime, cycle| time.observe_cycle(cycle, cycle, |cycle| cycle);
+        let observe = |time: StateTime, cycle| time.observe_cycle([cycle; 2], false, |cycle| cycle);
         cycles.into_iter().fold(StateTime::new(100, 0.0), observe).backward_step.is_some()
     }
 
@@ -144,9 +153,9 @@ mod tests {
     fn a_confirmation_dates_the_state_from_the_operators_time() {
         let time = StateTime { deferred_cycle: Some(102), ..StateTime::new(100, 1e-9) };
         let expected = StateTime { cycle: 38, deferred_cycle: Some(40), ..time };
-        assert_eq!(time.observe_cycle(38, 38, |cycle| cycle).confirm_clocks(40), expected);
+        assert_eq!(time.observe_cycle([38; 2], false, |cycle| cycle).confirm_clocks(40), expected);
         assert_eq!(
-            [time.observe_cycle(3, 3, |cycle| cycle).confirm_clocks(105), time.confirm_clocks(40)],
+            [time.observe_cycle([3; 2], false, |cycle| cycle).confirm_clocks(105), time.confirm_clocks(40)],
             [time; 2]
         );
         assert!(time.get_absolute_error() >= 1e-9);
@@ -156,7 +165,7 @@ mod tests {
     fn an_exact_correction_undoes_a_step_into_a_schedule_with_a_shorter_period() {
         // Cycles last 1 until cycle 90, and 10 from then on. The clocks are behind by 180 for two of the long cycles.
         let get_start = |cycle: u64| cycle.min(90) + 10 * cycle.saturating_sub(90);
-        let observe = |time: StateTime, cycle| time.observe_cycle(cycle, cycle, get_start);
+        let observe = |time: StateTime, cycle| time.observe_cycle([cycle; 2], false, get_start);
         let time = (10..=30).fold(StateTime::new(100, 0.0), observe);
         assert!(time.backward_step.is_some() && observe(time, 102).backward_step.is_none());
     }

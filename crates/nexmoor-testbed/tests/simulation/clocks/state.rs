@@ -296,6 +296,29 @@ fn the_exact_correction_of_a_fractional_number_of_periods_continues_the_state() 
     [1.0, 2.0, 10.0].into_iter().for_each(check_exact_correction);
 }
 
+/// Returns the reason of the heads two cycles after all clocks have stepped back by 370 s, across two cycle boundaries.
+/// `correction_delay_s` after that step, they step forward again.
+fn run_short_backward_step(correction_delay_s: Option<f64>) -> Option<Reason> {
+    let (mut deployment, period_s) = (build_district("never", 0.0), 300.0);
+    deployment.workflow.policy.period = Duration::from_secs_f64(period_s);
+    let mut simulation = Run::new(&deployment).simulation;
+    let (nodes, step_time_s) = (list_devices(&simulation), 2.0 * period_s + 25.0);
+    simulation.run_until(step_time_s);
+    step_clocks(&mut simulation, &nodes, -370.0);
+    if let Some(delay_s) = correction_delay_s {
+        simulation.run_until(step_time_s + delay_s);
+        step_clocks(&mut simulation, &nodes, 370.0);
+    }
+    simulation.run_until(5.0 * period_s - 2.0);
+    simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[GROUNDWATER].reason
+}
+
+#[test]
+fn a_correction_across_one_cycle_boundary_undoes_a_step_across_two() {
+    let reasons = [Some(65.0), Some(270.0), None].map(run_short_backward_step);
+    assert_eq!(reasons, [None, None, Some(Reason::ClockBehindState)]);
+}
+
 #[test]
 fn an_allotment_resumes_at_the_first_reset_after_the_time_of_its_state() {
     let mut deployment = build_district(&format!("every {}s", 4.0 * PERIOD_S), 0.0);

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::{Envelope, Item, LinkReport, Message};
-use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_core::{Mesh, NodeId};
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
 use nexmoor_testbed::simulator::{Role, Simulation};
 
-use super::{create_scenario, has_binding_answers};
-use crate::schedules::{SETTLE_S, edit_messages, edit_messages_if_sent, get_total, inject_fault};
+use super::{create_scenario, generate_with, has_binding_answers};
+use crate::schedules::{
+    SETTLE_S, edit_messages, edit_messages_if_sent, get_total, inject_fault, observe_messages,
+};
 use crate::support::get_seeds;
 
 const NODE_COUNT: u32 = 24;
@@ -122,6 +125,66 @@ fn a_leader_with_slow_links_is_also_found_where_frames_collide() {
     assert_latencies(Medium::Hopping, &[0.3, 0.6, 1.0], Simulation::set_link_delay);
 }
 
+/// The version and the mask of each device's latest link report.
+type LinkReports = Mutex<BTreeMap<NodeId, (u64, u64)>>;
+
+fn record_report(reports: &LinkReports, message: &Message) {
+    if let Message::LinkReport(signed, _) = message {
+        let LinkReport { node, version, failed } = signed.content;
+        let mut reports = reports.lock().unwrap();
+        let latest = reports.entry(node).or_insert((version, failed));
+        *latest = (version, failed).max(*latest);
+    }
+}
+
+/// Returns how many of `reports` name `suspect` as degraded.
+fn count_degraded_reports(mesh: &Mesh, reports: &LinkReports, suspect: NodeId) -> usize {
+    let names_suspect = |(node, (_, failed)): &(&NodeId, &(u64, u64))| {
+        mesh.find_neighbor_index(**node, suspect).is_some_and(|index| failed >> u16::BITS >> index & 1 == 1)
+    };
+    reports.lock().unwrap().iter().filter(names_suspect).count()
+}
+
+/// Asserts that the first proposer is degraded in two cycles on Wi-SUN, and that they are on time for 36 of 40 devices, if
+/// it has had firmware with `mode` since the preceding cycle.
+#[track_caller]
+fn assert_corrupt_leader_is_replaced(mode: FirmwareMode) {
+    let options = GenerateOptions {
+        topology: Some(Topology::Farms),
+        cycle_count: 3,
+        radio_profile: "wisun".into(),
+        medium: Medium::Hopping,
+        ..GenerateOptions::new(Kind::Calm, 40, 23)
+    };
+    let mut simulation = Simulation::new(&generate_with(options, &[]), 1).unwrap();
+    simulation.run_until(200.0);
+    let leader = simulation.find_leader(Role::Proposer);
+    inject_fault(&mut simulation, FaultKind::CorruptFirmware(mode), &[leader], Fault::NEVER_S);
+    let (mesh, reports) = (simulation.get_mesh().clone(), Arc::new(Mutex::new(BTreeMap::new())));
+    let (neighbors, shared) =
+        (mesh.get_neighbors(leader).iter().map(|neighbor| neighbor.node), reports.clone());
+    observe_messages(&mut simulation, neighbors, move |message| record_report(&shared, message));
+    for start_s in [300.0, 600.0] {
+        simulation.run_until(start_s + WINDOW_S);
+        let is_on_time = simulation.wait_until(SETTLE_S, |mesh| {
+            (0..40).filter(|node| has_binding_answers(mesh, NodeId(*node))).count() >= 36
+        });
+        assert!(is_on_time, "the cycle from {start_s} s is late");
+        let report_count = count_degraded_reports(&mesh, &reports, leader);
+        assert!(report_count >= 2, "{report_count} neighbors name the leader in the cycle from {start_s} s");
+    }
+}
+
+#[test]
+fn a_leader_that_delays_its_messages_is_replaced_although_its_links_are_fast() {
+    assert_corrupt_leader_is_replaced(FirmwareMode::Replay { age_s: 5.0 });
+}
+
+#[test]
+fn a_leader_that_alters_the_routes_of_relayed_messages_is_replaced() {
+    assert_corrupt_leader_is_replaced(FirmwareMode::Misroute);
+}
+
 #[test]
 fn a_device_with_slow_links_still_settles_on_its_own_input() {
     let (mut simulation, leader) = start_mesh(1, Medium::Ideal);
@@ -194,11 +257,8 @@ fn a_leader_that_answers_the_link_tests_is_not_named_for_two_failed_links() {
         let reports = Arc::new(Mutex::new(BTreeMap::new()));
         let shared = reports.clone();
         edit_messages_if_sent(&mut simulation, mesh.get_nodes(), move |message| match message {
-            Message::LinkReport(signed, _) => {
-                let LinkReport { node, version, failed } = signed.content;
-                let mut reports = shared.lock().unwrap();
-                let latest = reports.entry(node).or_insert((version, failed));
-                *latest = (version, failed).max(*latest);
+            Message::LinkReport(..) => {
+                record_report(&shared, message);
                 true
             }
             Message::Routed(Envelope { item: Item::Confirmation(signed), .. }) => {
@@ -207,10 +267,7 @@ fn a_leader_that_answers_the_link_tests_is_not_named_for_two_failed_links() {
             _ => true,
         });
         simulation.run_for(mesh.get_round_timeout().as_secs_f64());
-        reports.lock().unwrap().iter().any(|(node, (_, failed))| {
-            mesh.find_neighbor_index(*node, proposer)
-                .is_some_and(|index| failed >> u16::BITS >> index & 1 == 1)
-        })
+        count_degraded_reports(&mesh, &reports, proposer) > 0
     };
     assert_eq!([true, false].map(is_named), [false, true]);
 }
