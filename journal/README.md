@@ -32,7 +32,7 @@ The [manual](../README.md#documentation) describes the present.
 | How does the mesh recover from an outage? | [recovery](decisions/recovery.md) |
 | Why does a recovery take one round? | [recovery-rounds](decisions/recovery-rounds.md) |
 | Which input wins after a disk is replaced? | [stored-inputs](decisions/stored-inputs.md) |
-| How is a new disk told from a lost one? | [first-start](decisions/first-start.md) |
+| How is a new disk told from a lost one? | [first-start](decisions/first-start.md), [late-members](decisions/late-members.md) |
 | How does a new manifest take effect? | [fleet-changes](decisions/fleet-changes.md) |
 | How are cycles numbered across a change of period? | [cycle-numbers](decisions/cycle-numbers.md) |
 | How is a sum computed over the whole mesh? | [mesh-wide-sums](decisions/mesh-wide-sums.md) |
@@ -42,7 +42,7 @@ The [manual](../README.md#documentation) describes the present.
 | Which devices are provably 3-robust? | [robustness](decisions/robustness.md) |
 | How do subscriptions work? | [pubsub](decisions/pubsub.md) |
 | What happens to an input that cannot count? | [input-losses](decisions/input-losses.md) |
-| How old is an input? | [input-ages](decisions/input-ages.md), [corrected-input-dates](decisions/corrected-input-dates.md) |
+| How old is an input? | [input-ages](decisions/input-ages.md), [corrected-input-dates](decisions/corrected-input-dates.md), [timely-records](decisions/timely-records.md) |
 | How does an operator change a value? | [operator-commands](decisions/operator-commands.md) |
 | How is a plan judged against the running manifest? | [plan-descent](decisions/plan-descent.md), [operator-histories](decisions/operator-histories.md) |
 | Which changes need an epoch? | [epoch-by-refusal](decisions/epoch-by-refusal.md) |
@@ -99,10 +99,10 @@ The [manual](../README.md#documentation) describes the present.
 | How is a MODFLOW model imported? | [modflow-import](decisions/modflow-import.md) |
 | How is each cycle recorded? | [ledger](decisions/ledger.md), [ledger-file](decisions/ledger-file.md) |
 | What does the dashboard draw and claim? | [dashboard](decisions/dashboard.md), [dashboard-sources](decisions/dashboard-sources.md) |
-| How does the office see the mesh, and explain a late cycle? | [health](decisions/health.md) |
+| How does the office see the mesh, and explain a late cycle? | [health](decisions/health.md), [cycle-outcome](decisions/cycle-outcome.md) |
 | What is a repeater, and which links does `plan` suggest? | [repeaters](decisions/repeaters.md) |
 | How do results reach an MQTT broker? | [mqtt](decisions/mqtt.md) |
-| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [report-batches](decisions/report-batches.md), [batch-signatures](decisions/batch-signatures.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
+| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [report-batches](decisions/report-batches.md), [batch-signatures](decisions/batch-signatures.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md), [standby-copies](decisions/standby-copies.md), [catch-up](decisions/catch-up.md) |
 | Which ambiguous files are refused? | [refusing-to-guess](decisions/refusing-to-guess.md) |
 | Which surveyed links are kept? | [survey-pruning](decisions/survey-pruning.md) |
 
@@ -118,7 +118,7 @@ The [manual](../README.md#documentation) describes the present.
 | How are faults found? | [fault-search](decisions/fault-search.md), [endurance](decisions/endurance.md), [protocol-review](decisions/protocol-review.md), [library-assumptions](decisions/library-assumptions.md) |
 | What did a late answer wait for? | [named-timers](decisions/named-timers.md) |
 | How is a round's critical path traced? | [round-account](decisions/round-account.md) |
-| Does a test exercise its fault, on any random stream? | [scripted-edits](decisions/scripted-edits.md), [marginal-tests](decisions/marginal-tests.md), [marginal-tests-of-the-round](decisions/marginal-tests-of-the-round.md) |
+| Does a test exercise its fault, on any random stream? | [scripted-edits](decisions/scripted-edits.md), [marginal-tests](decisions/marginal-tests.md), [marginal-tests-of-the-round](decisions/marginal-tests-of-the-round.md), [restored-checks](decisions/restored-checks.md) |
 
 ## Replaced designs
 

@@ -66,10 +66,12 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [minority_clock_ahead_stops_rounds](clocks/minority_clock_ahead_stops_rounds.md): A few adjacent wrong clocks stopped the rounds
 - [minority_clock_behind_takes_binding](clocks/minority_clock_behind_takes_binding.md): A few clocks in 1970 took every binding round
 - [minority_clock_expires_other_inputs](clocks/minority_clock_expires_other_inputs.md): Four wrong clocks expired the inputs of twelve other devices
+- [minority_clock_settles_wrong_state](clocks/minority_clock_settles_wrong_state.md): One site's wrong clocks gave a round with state its time
 - [one_clock_step_extends_input](clocks/one_clock_step_extends_input.md): One device's clock step kept its input from expiring
 - [partly_undone_step_drops_input](clocks/partly_undone_step_drops_input.md): A partly undone clock step expired a recent input
 - [period_change_uses_up_coming_cycles](clocks/period_change_uses_up_coming_cycles.md): A change of the period after wrong clocks used up the coming cycles
 - [proposer_boots_with_wrong_clock](clocks/proposer_boots_with_wrong_clock.md): A proposer that booted with a past clock delayed the binding round
+- [replayed_time_proof](clocks/replayed_time_proof.md): A replayed proof of the time let a minority of clocks bind a future cycle
 - [reset_clock_expires_fresh_input](clocks/reset_clock_expires_fresh_input.md): A reading from a reset clock can expire at once
 - [restart_freezes_wrong_input_date](clocks/restart_freezes_wrong_input_date.md): A restart kept an input's date in the past
 - [restart_revives_expired_input](clocks/restart_revives_expired_input.md): A restart revived an expired input
@@ -80,6 +82,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 
 ## dashboard
 
+- [balances_have_no_names](dashboard/balances_have_no_names.md): A canal that had run out appeared nowhere
 - [dashboard_future_cycle](dashboard/dashboard_future_cycle.md): The dashboard showed a cycle from the future as finished
 - [dashboard_ignores_correction](dashboard/dashboard_ignores_correction.md): An open dashboard ignored a cycle's correction
 - [dashboard_loses_click](dashboard/dashboard_loses_click.md): The dashboard lost a click while its card changed
@@ -87,6 +90,13 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [dashboard_previous_cycle_water](dashboard/dashboard_previous_cycle_water.md): The dashboard said that an infeasible cycle had released water
 - [dashboard_states](dashboard/dashboard_states.md): Ten states of the dashboard that the agents or the export contradicted
 - [dashboard_unfinished_cycle](dashboard/dashboard_unfinished_cycle.md): The dashboard called a cycle without a stage's result finished
+- [duration_depends_on_holder](dashboard/duration_depends_on_holder.md): The same cycles were late or on time, depending on the recorder's agent
+- [empty_answer_is_computing](dashboard/empty_answer_is_computing.md): A farm without an allotment was "Computing" for ever
+- [gap_shows_zero_allocation](dashboard/gap_shows_zero_allocation.md): A gap with reported water showed 0 m³ allocated
+- [large_balance_is_rounded](dashboard/large_balance_is_rounded.md): A balance of 1,234,543.89 m³ read 1,234,540
+- [lost_state_is_green](dashboard/lost_state_is_green.md): A lost state was a finished, on-time cycle
+- [recovered_water_has_no_note](dashboard/recovered_water_has_no_note.md): Restored water read as a threefold overdraw
+- [smaller_faults](dashboard/smaller_faults.md): Four smaller faults of the page
 
 ## fleet
 
@@ -96,6 +106,8 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-F5](fleet/K-F5.md): Open: a device that restarts into a new manifest lacks that cycle's binding answer
 - [K3](fleet/K3.md): A plan without a stage ended its state, even if it never ran
 - [K39](fleet/K39.md): A cap passed to another farm, a moved cap lost its value, and `--set` was forgotten
+- [K56](fleet/K56.md): An address that disappeared after its check stopped the agent
+- [K57](fleet/K57.md): A full disk cut the mesh at the next manifest
 - [abandoned_consent_drops_input](fleet/abandoned_consent_drops_input.md): The consent of an abandoned plan covered another loss
 - [added_device_acknowledges_early](fleet/added_device_acknowledges_early.md): A binding round omitted an input that an added device had acknowledged
 - [address_change_strands_device](fleet/address_change_strands_device.md): A device that was off missed its neighbor's new address (open if the neighbor is replaced too) (**open**)
@@ -137,6 +149,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [late_schedule_accepted](fleet/late_schedule_accepted.md): A change of period was accepted although its transfer ended too late
 - [lost_devices_return](fleet/lost_devices_return.md): Lost devices that returned together bound a cycle again
 - [manifest_budget_strands_leaf](fleet/manifest_budget_strands_leaf.md): A neighbor served the manifest only three times in an hour
+- [manifest_in_memory_called_stored](fleet/manifest_in_memory_called_stored.md): A manifest that ran from memory was reported as durable
 - [narrowed_parameter_reverts](fleet/narrowed_parameter_reverts.md): A superseded quota returned after its minimum was raised
 - [new_key_strands_device](fleet/new_key_strands_device.md): A device whose neighbors were all replaced kept the former manifest
 - [outdated_plan_drops_input](fleet/outdated_plan_drops_input.md): A plan from an outdated backup dropped acknowledged inputs without consent
@@ -227,17 +240,20 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K26](ledger/K26.md): Outage water under a wrong clock was billed in the wrong period (K26) (**open**)
 - [K27](ledger/K27.md): A cycle without a result hid a silent valve (K27)
 - [K30](ledger/K30.md): The volume of a wrapped counter was billed (K30)
-- [K6](ledger/K6.md): A confirmed report was on one disk only (K6)
+- [K6](ledger/K6.md): A confirmed report was on one disk only (K6) (**open**)
+- [K7](ledger/K7.md): The ledger lost every round that no recorder fetched within 90 minutes (K7)
 - [absent_device_unbilled](ledger/absent_device_unbilled.md): An absent device's water was not billed
 - [backlog_export_exits_with_0](ledger/backlog_export_exits_with_0.md): An export exited with 0 while a device still had a backlog
 - [concluding_iteration_not_recorded](ledger/concluding_iteration_not_recorded.md): A power failure at the end of an iteration lost the cycle
 - [converted_receipts_never_replicated](ledger/converted_receipts_never_replicated.md): A report from before an upgrade never showed its second copy
+- [cut_off_replica_never_listed](ledger/cut_off_replica_never_listed.md): A recorder skipped what a cut-off replica had held for over 90 minutes
 - [dead_device_billed](ledger/dead_device_billed.md): A device that failed in the input window was billed
 - [eased_gap_tests](ledger/eased_gap_tests.md): Five tests that were eased when ended cycles stopped binding
 - [endless_health_pages](ledger/endless_health_pages.md): A corrupt holder could keep the recorder fetching health reports
 - [export_only_gaps](ledger/export_only_gaps.md): `export` listed no gap in an interval without a recorded cycle
 - [full_disk_log_exit](ledger/full_disk_log_exit.md): `record` panicked if its log was on the full disk
 - [gap_fill_hides_faults](ledger/gap_fill_hides_faults.md): A recorder that filled a gap fetched no reports
+- [garbling_replicas_block_history](ledger/garbling_replicas_block_history.md): Replicas that withheld every report kept the recorder from asking the device
 - [held_back_device_billed](ledger/held_back_device_billed.md): The neighbor of a corrupt leaf was billed for water that it did not get
 - [late_report_in_neither_ledger](ledger/late_report_in_neither_ledger.md): A report that came after the ledger was moved was in no export
 - [ledger_falls_behind_valves](ledger/ledger_falls_behind_valves.md): With 4,000 valves, the ledger fell behind and its reports expired
@@ -247,6 +263,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [mqtt_zeroes_allocation_after_rotation](ledger/mqtt_zeroes_allocation_after_rotation.md): After a move of the ledger, MQTT replaced allocations with 0
 - [old_boots_evict_new_reports](ledger/old_boots_evict_new_reports.md): Reports of old boots made a replica evict new ones
 - [old_ledger_read_only](ledger/old_ledger_read_only.md): A ledger of 0.2.0 did not open on read-only storage
+- [only_copy_on_own_disk](ledger/only_copy_on_own_disk.md): A batch on the reporter's own disk counted as its second copy
 - [outage_clears_known_backlog](ledger/outage_clears_known_backlog.md): An outage made an incomplete export exit with 0
 - [outage_water_billed_to_next_farm](ledger/outage_water_billed_to_next_farm.md): Water of a cycle without a round went to the device's later farm
 - [pending_needs_agent](ledger/pending_needs_agent.md): Pending cycles stayed out of the ledger while the mesh was off
@@ -258,10 +275,13 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [recorder_agent_wrong_clock](ledger/recorder_agent_wrong_clock.md): `record` stored nothing through an agent with a wrong clock
 - [recorder_lacks_former_manifest](ledger/recorder_lacks_former_manifest.md): A recorder lacked the manifest of rounds that the sites still held
 - [recorder_misses_intermediate_holders](ledger/recorder_misses_intermediate_holders.md): The recorder missed the cycles of a manifest that its ledger had never seen
+- [recorder_skips_named_manifests](ledger/recorder_skips_named_manifests.md): A recorder did not ask for the manifests that reports name
 - [region_unbilled](ledger/region_unbilled.md): Delivered water was exported as 0, in silence
 - [released_after_cycle_end](ledger/released_after_cycle_end.md): Water that no agent offered was billed
 - [repaired_neighbor_unbilled](ledger/repaired_neighbor_unbilled.md): Water that followed a neighbor's repair was not billed
+- [repeated_outage_reports_billed_twice](ledger/repeated_outage_reports_billed_twice.md): Repeated outage reports were billed twice once there were over 32
 - [replaced_device_fails_verify](ledger/replaced_device_fails_verify.md): Replacing a dead device made `verify` fail
+- [report_repeated_after_disk_loss_billed_twice](ledger/report_repeated_after_disk_loss_billed_twice.md): A claim's report that is repeated as outage water on an empty disk is billed twice (**open**)
 - [restarted_absent_device_unbilled](ledger/restarted_absent_device_unbilled.md): An absent device offers water after a restart, and is not billed
 - [restarted_recorder_lacks_holders](ledger/restarted_recorder_lacks_holders.md): A restarted recorder lost the cycles before a fleet change
 - [restored_ledger_not_corrected](ledger/restored_ledger_not_corrected.md): A running recorder did not correct a restored ledger again
@@ -271,6 +291,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [rollback_breaks_ledger](ledger/rollback_breaks_ledger.md): A rollback made genuine cycles invalid, and stopped `record`
 - [rotation_unbills_retired_device](ledger/rotation_unbills_retired_device.md): After a key rotation, a retired device's reports were refused
 - [silent_device_fails_verify](ledger/silent_device_fails_verify.md): One failed device made `export` and `verify` exit with 3 for good
+- [small_mesh_accepts_site_batch](ledger/small_mesh_accepts_site_batch.md): A ledger accepted a site's batch in a mesh that sends none
 - [stage_order_lost_cycle](ledger/stage_order_lost_cycle.md): A delivered cycle was refused if an iteration preceded the allocation
 - [standby_neighbor_released](ledger/standby_neighbor_released.md): The ledger released water that a corrupt standby neighbor had held back
 - [switch_starves_corrections](ledger/switch_starves_corrections.md): After a switch of the manifest, the recorder fetched no late receipt
@@ -295,7 +316,8 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [cycle_start_drops_fragments](links/cycle_start_drops_fragments.md): A long item was dropped while it arrived
 - [degraded_detour_late](links/degraded_detour_late.md): Routes circled a ring to avoid a degraded device
 - [distant_links_untested](links/distant_links_untested.md): A dead leader counted as reachable for 35 s (fixed)
-- [flooder_needed_by_council](links/flooder_needed_by_council.md): No round for a cycle, while the council lacked a repaired flooder (**open**)
+- [flooder_is_readmitted](links/flooder_is_readmitted.md): A flooder was readmitted for every binding round (**open**)
+- [flooder_needed_by_council](links/flooder_needed_by_council.md): No round for a cycle, while the council lacked a repaired flooder
 - [forged_trail_flood](links/forged_trail_flood.md): A forged trail bypasses a link's rate limit (**open**)
 - [interest_flood_seeds](links/interest_flood_seeds.md): Partly open: the test of interest floods fails on other seeds (**open**)
 - [jitter_taken_for_contention](links/jitter_taken_for_contention.md): Scheduling jitter is taken for contention
@@ -310,7 +332,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 ## modflow
 
 - [K-B10](modflow/K-B10.md): Settled heads differ from MODFLOW's
-- [excursion_error_stays](modflow/excursion_error_stays.md): Open: heads that return to their range keep the error of the excursion (**open**)
+- [excursion_error_stays](modflow/excursion_error_stays.md): Heads that returned to their range kept the error of the excursion (**open**)
 - [modflow_auxiliary_array](modflow/modflow_auxiliary_array.md): The MODFLOW importer lost a recharge multiplier
 - [modflow_buoyancy_rhs](modflow/modflow_buoyancy_rhs.md): A model with buoyancy on the right-hand side settled on wrong heads
 - [modflow_drains_past_range](modflow/modflow_drains_past_range.md): Heads settled meters off under field drains
@@ -325,6 +347,28 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [modflow_single_well_past_tolerance](modflow/modflow_single_well_past_tolerance.md): One busy well took a settled head beyond `head_tolerance_m`
 - [modflow_stream_runs_dry](modflow/modflow_stream_runs_dry.md): Heads settled 2.1 m off, within their valid ranges, when a stream ran dry
 - [transient_import_drifts](modflow/transient_import_drifts.md): Transient imports settled up to 18 m from MODFLOW
+
+## monitoring
+
+- [K104](monitoring/K104.md): A stuck sensor went unreported, or counted again
+- [K105](monitoring/K105.md): A cycle can last longer than its critical path (**open**)
+- [K42](monitoring/K42.md): `explain` showed the path of another round
+- [alternating_device_never_alerts](monitoring/alternating_device_never_alerts.md): A device that alternated between `absent` and `partial` raised no alert
+- [device_status_hides_degraded_link](monitoring/device_status_hides_degraded_link.md): `status --device` called a degraded link good
+- [empty_ledger_lacks_outage_alert](monitoring/empty_ledger_lacks_outage_alert.md): A ledger without a cycle raised no critical alert
+- [explain_blames_link_for_switch](monitoring/explain_blames_link_for_switch.md): `explain` blamed a working link for a fleet change
+- [idle_scrapes_stop_recorder](monitoring/idle_scrapes_stop_recorder.md): Idle scrapes stopped the recorder
+- [metrics_frozen_after_clock_step](monitoring/metrics_frozen_after_clock_step.md): After clocks that were ahead, no alert fired
+- [mqtt_cursor_ahead](monitoring/mqtt_cursor_ahead.md): An MQTT cursor of the future published nothing
+- [mqtt_exits_before_ledger_exists](monitoring/mqtt_exits_before_ledger_exists.md): `mqtt` exited before the recorder had created the ledger
+- [mqtt_online_without_cursor](monitoring/mqtt_online_without_cursor.md): MQTT said `online` while its cursor could not be written
+- [mqtt_oversized_message](monitoring/mqtt_oversized_message.md): One large message blocked MQTT for ever
+- [mqtt_truncates_deliveries](monitoring/mqtt_truncates_deliveries.md): Three dropped connections removed fields from every MQTT message for an hour
+- [read_error_rejects_pending_cycle](monitoring/read_error_rejects_pending_cycle.md): A passing read error rejected a pending cycle
+- [recorder_with_metrics_exits_on_lock](monitoring/recorder_with_metrics_exits_on_lock.md): A recorder with metrics exited on a locked ledger
+- [shorter_period_raises_alerts](monitoring/shorter_period_raises_alerts.md): A plan with a shorter period raised false alerts
+- [unreported_link_counts_as_good](monitoring/unreported_link_counts_as_good.md): A link without a report counted as good
+- [views_disagree_on_late_cycles](monitoring/views_disagree_on_late_cycles.md): The views disagreed on which cycles were late
 
 ## planner
 
@@ -429,13 +473,15 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K13_swapped_disks](rounds/K13_swapped_disks.md): The inputs of two swapped disks have no order (K13)
 - [K16_state_with_one_copy](rounds/K16_state_with_one_copy.md): A write was confirmed with one copy (K16)
 - [K38_short_entry_tag](rounds/K38_short_entry_tag.md): A short tag hid a false input in one of 1,023 rounds (K38)
-- [K41_summary_from_the_future](rounds/K41_summary_from_the_future.md): A corrupt leader dated a round's inputs ahead (K41) (**open**)
+- [K41_summary_from_the_future](rounds/K41_summary_from_the_future.md): A corrupt leader dated a round's inputs ahead (K41)
+- [K46](rounds/K46.md): A wiped device that restarted stayed in an input conflict
+- [K47](rounds/K47.md): Nothing bounded an agent's passes, and nothing restarted one that hung
 - [binding_after_outage](rounds/binding_after_outage.md): Site members that had missed the binding round never got its answer
 - [binding_fetch_dropped](rounds/binding_fetch_dropped.md): A release to all devices dropped the fetches of the binding round (fixed)
 - [binding_rerun_stalls](rounds/binding_rerun_stalls.md): The binding allocation did not return after a power failure (fixed)
 - [binding_rerun_without_configuration](rounds/binding_rerun_without_configuration.md): No proposer ran the binding round again after a power failure (fixed)
 - [binding_uses_stale_summary](rounds/binding_uses_stale_summary.md): A binding round used a whole region's summary of the previous cycle
-- [boot_binds_ended_cycle](rounds/boot_binds_ended_cycle.md): A fleet that booted at the end of a cycle bound it after its end
+- [boot_binds_ended_cycle](rounds/boot_binds_ended_cycle.md): A fleet that booted at the end of a cycle bound it after its end (**open**)
 - [boot_lacks_configuration](rounds/boot_lacks_configuration.md): A restarted device did not fetch the configuration of its outcome (fixed)
 - [budget_wait_restarts](rounds/budget_wait_restarts.md): The airtime budget's wait left no time for the round (partly fixed) (**open**)
 - [busy_clients_stop_binding_rounds](rounds/busy_clients_stop_binding_rounds.md): Busy clients stopped the binding rounds
@@ -450,12 +496,13 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [dead_devices_elected](rounds/dead_devices_elected.md): Repair gave the seats of dead members to other dead devices
 - [dead_neighbors_count_as_robust](rounds/dead_neighbors_count_as_robust.md): Dead neighbors counted toward 3-robustness
 - [dead_replacements](rounds/dead_replacements.md): Members that died two at a time were replaced by earlier dead ones
+- [decision_during_poll_loses_batch](rounds/decision_during_poll_loses_batch.md): A round that was decided during the poll lost a shard batch (K23)
 - [decision_never_released](rounds/decision_never_released.md): A decided binding round never reached the devices (fixed)
 - [degraded_mesh_lists_working_devices_absent](rounds/degraded_mesh_lists_working_devices_absent.md): Working devices stayed absent after more than ten were off
 - [distant_voters](rounds/distant_voters.md): The proposer waited for voters 35 hops away while nearer ones were idle
 - [dropped_stream_not_polled](rounds/dropped_stream_not_polled.md): A poll skipped a device whose latest record was dropped with a stream
 - [earlier_boot_displaces_record](rounds/earlier_boot_displaces_record.md): An emptied leader stayed `catching_up` for a round timeout (fixed)
-- [earlier_records_count_as_presence](rounds/earlier_records_count_as_presence.md): A full poll counts records from before a cut as presence (**open**)
+- [earlier_records_count_as_presence](rounds/earlier_records_count_as_presence.md): A full poll counted records from before a cut as presence
 - [emptied_leader_fetches_deleted_table](rounds/emptied_leader_fetches_deleted_table.md): An emptied leader waited for a table that nobody held
 - [extra_round_settles_without_quorum](rounds/extra_round_settles_without_quorum.md): An extra round settled on a side without the quorum
 - [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
@@ -491,7 +538,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
 - [probes_and_stand_ins_after_partition](rounds/probes_and_stand_ins_after_partition.md): Probes and stand-ins congested the round after a partition
 - [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
-- [proposer_spins_on_notices](rounds/proposer_spins_on_notices.md): A proposer that led two regions never returned to its driver (fixed; **open** is only the lack of a limit)
+- [proposer_spins_on_notices](rounds/proposer_spins_on_notices.md): A proposer that led two regions never returned to its driver
 - [rank_change_delays_reminder](rounds/rank_change_delays_reminder.md): A restart changed the ranks twice, which delayed the reminder of an endorsement
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
@@ -507,7 +554,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [returning_link_repeats_every_shard_batch](rounds/returning_link_repeats_every_shard_batch.md): A returning link made every shard repeat its batches
 - [reuse_hides_lost_region](rounds/reuse_hides_lost_region.md): Fixed: a reused summary delayed the report of a lost region
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
-- [rolling_restart_misses_reading](rounds/rolling_restart_misses_reading.md): A reading missed the binding round after a rolling restart (**open**)
+- [rolling_restart_misses_reading](rounds/rolling_restart_misses_reading.md): A reading missed the binding round after a rolling restart (K23)
 - [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round
 - [second_reading_lost](rounds/second_reading_lost.md): A binding round counted the first of two readings of its window (**open**)
 - [site_needs_corrupt_member](rounds/site_needs_corrupt_member.md): One corrupt site member got honest devices suspended (fixed) (**open**)
@@ -552,11 +599,13 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [empty_root_disks_lose_binding_heads](solvers/empty_root_disks_lose_binding_heads.md): Empty disks in a root cost a cycle's binding heads (fixed)
 - [false_task_stops_other_units](solvers/false_task_stops_other_units.md): One false task stopped the iterations of other stages for many rounds
 - [fixed_head_penalty_row](solvers/fixed_head_penalty_row.md): A penalty row kept every head partial
+- [garbage_poisons_later_iterations](solvers/garbage_poisons_later_iterations.md): Three seconds of garbage kept an iteration partial for many cycles
 - [gossip_mean_with_downstream_stage](solvers/gossip_mean_with_downstream_stage.md): A gossip mean that nearly cancels was late if another stage read it
 - [gradient_tracking_single_device](solvers/gradient_tracking_single_device.md): Gradient tracking never moved on a single device
 - [hung_root_disks_stop_jacobi](solvers/hung_root_disks_stop_jacobi.md): Three hung disks in a root kept `jacobi` partial in every cycle
 - [iterate_tag_returns_to_binding_round](solvers/iterate_tag_returns_to_binding_round.md): The tag of an iteration could return to an earlier round
 - [iteration_leaves_no_extra_round](solvers/iteration_leaves_no_extra_round.md): An iteration's last check used the airtime of the next extra round
+- [iteration_prediction_ignores_collisions](solvers/iteration_prediction_ignores_collisions.md): The planner predicted 20 s for an iteration that took 230 s
 - [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
 - [iteration_stops_rounds](solvers/iteration_stops_rounds.md): An iteration delayed or stopped the next binding round
 - [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)
@@ -593,19 +642,26 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K19](state/K19.md): The errors of a transient aquifer's steps added up beyond `error_bound` (K19)
 - [K21](state/K21.md): Heads after a long gap had an error outside their bound (K21)
 - [K22](state/K22.md): `curtail` read older heads after an abandoned iteration (K22)
+- [K61](state/K61.md): Caps on many groups failed in a large zone (K61)
+- [K62](state/K62.md): Oversized terms stopped the rounds in silence (K62)
 - [allotment_stays_stopped_after_resets](state/allotment_stays_stopped_after_resets.md): An allotment stayed stopped after later resets
+- [backup_rotation_loses_state](state/backup_rotation_loses_state.md): A rotation from an outdated backup lost the heads or the balances
 - [clock_correction_refills_allotment](state/clock_correction_refills_allotment.md): One binding round on wrong clocks refilled every allotment, and erased the drawdown
 - [correction_after_period_change](state/correction_after_period_change.md): A corrected clock error stopped the heads after a change of the period
 - [curtailment_scales_demand](state/curtailment_scales_demand.md): Curtailment scaled the demand of the built-in workflow
 - [edited_offset_moves_reset](state/edited_offset_moves_reset.md): Editing a reset's offset could skip or repeat that reset
 - [exact_correction_stops_irrigation](state/exact_correction_stops_irrigation.md): An exact correction of the clocks stopped irrigation for good
 - [initial_usage_survives_reset](state/initial_usage_survives_reset.md): `used_m3` survived a reset before the first binding round
+- [large_aquifer_stops_rounds](state/large_aquifer_stops_rounds.md): A large transient aquifer stopped the rounds
 - [late_correction_stops_irrigation](state/late_correction_stops_irrigation.md): Clocks that ran up to the heads' time stopped an allocation that reads no head
 - [partial_share_loses_heads](state/partial_share_loses_heads.md): A stage that failed or waited in one binding round lost its state (K4)
 - [period_change_scales_pumping](state/period_change_scales_pumping.md): After a change of `period`, an aquifer withdrew a multiple of the allocated water
+- [plan_drops_deferred_pumping](state/plan_drops_deferred_pumping.md): A plan dropped the deferred pumping of shared wells
 - [preview_omits_reset](state/preview_omits_reset.md): A preview omitted the next cycle's reset
 - [previous_balance_reads_usage](state/previous_balance_reads_usage.md): `previous.balance` read the usage at one device of a group, and 0 at the others
+- [split_council_waits_for_save](state/split_council_waits_for_save.md): Half a council waited for a save that the other half had left
 - [unfinished_phase_loses_state](state/unfinished_phase_loses_state.md): Partly open: an epoch lost the state of a round with an unfinished phase
+- [unsaved_round_loses_state](state/unsaved_round_loses_state.md): A switch before the save lost every balance and head
 
 ## testbed
 
@@ -622,6 +678,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K65_rotated_key_activates](upgrades/K65_rotated_key_activates.md): A rotated-out operator key activated a release (K65)
 - [K66_neighbor_offers_earlier_release](upgrades/K66_neighbor_offers_earlier_release.md): A neighbor made a wiped device run an earlier release (K66)
 - [correction_deletes_current_release](upgrades/correction_deletes_current_release.md): A restart during the correction of a bad release ran the installed executable
+- [correction_does_not_fit](upgrades/correction_does_not_fit.md): The correction of a release that exits did not fit
 - [delayed_quota_overrides_later_one](upgrades/delayed_quota_overrides_later_one.md): Every value of release 0.4.0 had the same version
 - [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): An earlier build of 0.4.0 takes a newer state for damage
 - [full_disk_blocks_activation](upgrades/full_disk_blocks_activation.md): A full disk kept an activation from the devices behind it
@@ -631,6 +688,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned
 - [release_exits_at_start](upgrades/release_exits_at_start.md): A release that exited at its start left no way to correct it
 - [release_fills_disks](upgrades/release_fills_disks.md): One oversized release filled every disk
+- [release_stops_at_long_frames](upgrades/release_stops_at_long_frames.md): A release did not cross a link that loses long frames
 - [restored_disk_blocks_next_release](upgrades/restored_disk_blocks_next_release.md): A restored data directory never ran another release, or never started
 - [rolling_upgrade](upgrades/rolling_upgrade.md): Two builds of 0.4.0 connect and exclude each other
 - [slot_log_returns_older_state](upgrades/slot_log_returns_older_state.md): A bad block and a second fault returned an older state as the latest
@@ -642,6 +700,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [upgrade_loses_binding_heads](upgrades/upgrade_loses_binding_heads.md): An upgrade from 0.3.0 loses that cycle's iterated binding heads (**open**)
 - [upgraded_device_reverts_cap](upgrades/upgraded_device_reverts_cap.md): A device that missed the upgrade reverted a cap
 - [upgraded_input_expires_early](upgrades/upgraded_input_expires_early.md): Inputs of 0.1.0 expire early under a new `max_input_age`
+- [upload_needs_further_space](upgrades/upload_needs_further_space.md): `stage-release` needed more space than the radio
 - [wiped_device_counts_as_staged](upgrades/wiped_device_counts_as_staged.md): A wiped device still counted as staged
 - [wiped_device_stalls_on_smaller_frames](upgrades/wiped_device_stalls_on_smaller_frames.md): A wiped device never fetched the release after a manifest had lowered the frame size
 
@@ -650,9 +709,11 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K30](valve/K30.md): A report under a mistyped `claim_id` was billed as further water
 - [K32](valve/K32.md): Two refusals of a claim that stay (K32, K33) (**open**)
 - [checkpoint_skips_billed_cycle](valve/checkpoint_skips_billed_cycle.md): A valve controller with an intact checkpoint skipped a billed cycle
+- [controller_drops_refused_report](valve/controller_drops_refused_report.md): The example controller deleted a report that its agent refused
 - [early_restart_refuses_claim](valve/early_restart_refuses_claim.md): An agent that restarted during an outage refused its next claim
 - [outage_water_stops_after_one_cycle](valve/outage_water_stops_after_one_cycle.md): The example controller stopped its outage water, closed valves at an upgrade, and ended on a NaN
 - [recent_claim_forgotten](valve/recent_claim_forgotten.md): A repeated report was billed twice, since idle cycles displaced its claim
+- [small_maximum_refuses_true_volume](valve/small_maximum_refuses_true_volume.md): A small `max_m3` after an upgrade made the agent refuse a true volume
 - [valve_clock_ahead_skips_cycle](valve/valve_clock_ahead_skips_cycle.md): A boot with a clock in the next cycle skipped a round
 - [valve_clock_jump_stalls](valve/valve_clock_jump_stalls.md): A short forward jump of the clock stopped the valve controller for the length of the jump
 - [valve_leaf_clock_delivers_late](valve/valve_leaf_clock_delivers_late.md): A leaf followed a step of its own clock for seconds
