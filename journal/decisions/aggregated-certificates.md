@@ -55,6 +55,7 @@ Keys for only the planned council, roots and storing sites would save most of th
 | 150 kbit/s, `hopping`, `cortex_m4` | 40; 300 | 18.1; 25.6 | 36.6; 54.2 |
 
 I expected small meshes to lose, and they gain too. Below 100 devices the planner still keeps Ed25519: such a mesh meets its deadline, and a forged aggregate costs its victim 27 times as much.
+[Later](small-mesh-recovery.md), that proved false where frames collide, and the limit there is now 7 devices.
 That also keeps the test suite's time. One seed in six of the fault search aggregates anyway. The limit of 500 kbit/s lies between the two measured rates, and was not tuned.
 A manifest names no processor, so the operator turns aggregation off for a slow one, and the testbed does so for `cortex_m4`.
 

@@ -45,4 +45,6 @@ Only the sender's rules follow the verdict. The acknowledgment delays, which bot
 At 20% loss, a critical message over one link now takes 63 to 76 ms on four seeds. It took 233 ms on the first, and takes 82 ms with a truthful profile (`declared_retries_that_do_not_take_place_cost_no_time`).
 In a [replay](link-recovery.md#method) of `mixed` under real retries, 1.2% of 48,000 acknowledgments counted against them, and none of 1,000 devices concluded wrongly. The recoveries of real agents were not timed again.
 
+On a network that is faster than the declared radio, this detector [never fired](../bugs/links/missing_retries_still_slow.md), since the shortest round trip was that of a long frame. It now takes that from short frames only.
+
 **Still open.** The protocol's timeouts (`timing.rs`) keep the declared radio's length. A colliding medium without the declared retries is not detected, as before.

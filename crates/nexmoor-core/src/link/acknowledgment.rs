@@ -194,6 +194,9 @@ impl SentLog {
         let sample = (arrival - frame.departure).saturating_sub(hold_time + airtime);
         pacer.contention.record_round_trip(arrival, sample, estimator.get_round_trip_time());
         estimator.record_round_trip(arrival, sample);
+        if pacer.compute_airtime(frame.frame_bytes) + airtime <= pacer.compute_min_retry_time() * 2 {
+            estimator.record_short_round_trip(sample);
+        }
         estimator
             .record_ack_latency(hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime);
         Some(sample)

@@ -30,6 +30,9 @@ pub(super) struct Estimator {
     samples: [Duration; SAMPLE_COUNT],
     sample_count: usize,
     round_trip_time: Duration,
+    /// The latest samples of exchanges of short frames, newest first. Each sample omits the declared airtime, so on a faster
+    /// network that of a long frame is too short, and all others would seem late beside it.
+    short_samples: [Option<Duration>; SAMPLE_COUNT],
     /// The shortest sample of each of the latest bursts. The newest is first.
     recent_samples: [Duration; RECENT_SAMPLE_COUNT],
     /// When the latest burst ends, and the length of one.
@@ -54,6 +57,7 @@ impl Estimator {
             samples: [Duration::ZERO; SAMPLE_COUNT],
             sample_count: 0,
             round_trip_time: Duration::ZERO,
+            short_samples: [None; SAMPLE_COUNT],
             recent_samples: [config.expected_delay.saturating_mul(2); RECENT_SAMPLE_COUNT],
             burst: (
                 Instant::default(),
@@ -82,8 +86,12 @@ impl Estimator {
 
     /// Returns the longest round trip that the link's own jitter explains, even while most frames are delayed.
     pub fn compute_punctual_limit(&self) -> Duration {
-        let shortest = self.samples[..self.sample_count.min(SAMPLE_COUNT)].iter().copied().min();
-        self.round_trip_time.min(shortest.unwrap_or_default() * 5 / 4)
+        let mut samples = self.short_samples;
+        samples.sort_unstable();
+        let samples = &samples[samples.partition_point(Option::is_none)..];
+        let [shortest, median] = [0, samples.len().saturating_sub(1) / 2]
+            .map(|index| samples.get(index).copied().flatten().unwrap_or_default());
+        median.min(shortest * 5 / 4)
     }
 
     pub fn get_loss(&self) -> f32 {
@@ -97,6 +105,12 @@ impl Estimator {
         }
         self.recent_samples[0] = self.recent_samples[0].min(sample);
         self.update_median(sample);
+    }
+
+    /// Records that `sample` is of an exchange of short frames.
+    pub fn record_short_round_trip(&mut self, sample: Duration) {
+        self.short_samples.rotate_right(1);
+        self.short_samples[0] = Some(sample);
     }
 
     fn update_median(&mut self, sample: Duration) {

@@ -240,6 +240,10 @@ impl Call {
 
     /// Applies a verified confirmation of `node`.
     pub(super) fn handle_confirmation(&mut self, now: Instant, node: NodeId, status: ConfirmationStatus) {
+        // The hedge delay only tests whether a vote is missing, which this signer has just stated.
+        if matches!(status, ConfirmationStatus::Unable | ConfirmationStatus::Postponed) {
+            self.hedge.time.iter_mut().filter(|time| **time != Instant::NEVER).for_each(|time| *time = now);
+        }
         match status {
             ConfirmationStatus::Done => self.remove_recipient(node),
             ConfirmationStatus::Unable if self.request.threshold.is_some() => self.remove_recipient(node),

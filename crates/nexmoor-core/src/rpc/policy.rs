@@ -12,6 +12,8 @@ pub(crate) struct RetryPolicy {
     /// The most repetitions. A recipient that becomes reachable later still gets the request.
     pub max_repetition_count: u32,
     /// The backoff starts after this many timeouts.
+    /// A reply to any of those copies counts, so only the last timeout waits for the reported queues, and only for a
+    /// recipient that is reachable.
     pub prompt_timeout_count: u32,
     /// The backoff ends at this timeout. A longer first timeout is kept.
     pub max_backoff: Duration,

@@ -1,6 +1,7 @@
 //! The timeouts of one call, and the measured round trips that they follow.
 //!
-//! Invariant: no timeout expires while the previous copy may still be in a queue that this device knows of.
+//! Invariant: no timeout expires while the previous copy may still be in a queue that this device knows of, apart from those of
+//! [`RetryPolicy::prompt_timeout_count`].
 
 use super::RetryPolicy;
 use crate::Instant;
@@ -25,6 +26,8 @@ pub(super) struct Conditions {
     pub is_backlogged: bool,
     /// How much longer than planned the reported queues let a reply take.
     pub queueing_allowance: Duration,
+    /// Whether failed links cut off every recipient that has yet to answer.
+    pub is_cut_off: bool,
     /// When a link or a disk last recovered, or the cycle began.
     pub recovery_time: Instant,
 }
@@ -142,10 +145,12 @@ impl RetryTimer {
     pub fn wait_for_queues(&mut self, conditions: &Conditions) {
         let Conditions { now, min_timeout, is_backlogged, queueing_allowance, .. } = *conditions;
         let Some(attempt) = self.attempt.filter(|_| self.is_due(now)) else { return };
+        let remaining_count = self.policy.prompt_timeout_count.saturating_sub(self.timeout_count);
+        let is_prompt = remaining_count > 1 || (remaining_count == 1 && conditions.is_cut_off);
         if is_backlogged && !self.policy.is_lease && self.extension_count < MAX_EXTENSION_COUNT {
             self.extension_count += 1;
             self.delay_timeout(now + min_timeout);
-        } else if !queueing_allowance.is_zero() {
+        } else if !queueing_allowance.is_zero() && !is_prompt {
             self.delay_timeout(attempt.base_deadline + queueing_allowance);
         }
     }

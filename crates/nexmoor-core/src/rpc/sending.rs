@@ -125,6 +125,7 @@ impl Sender<'_> {
             min_timeout: environment.timing.get_timeout(0),
             is_backlogged: environment.is_backlogged,
             queueing_allowance: environment.get_queueing_allowance(),
+            is_cut_off: !call.request.recipients.iter().any(|node| self.is_reachable(*node)),
             recovery_time,
         };
         let (is_due, revision) = (call.poll_timeout(&conditions), Some(self.transport.get_link_revision()));

@@ -32,6 +32,7 @@ impl Script {
                 min_timeout: SECOND * 5,
                 is_backlogged,
                 queueing_allowance,
+                is_cut_off: false,
                 recovery_time,
             },
             copies: Vec::new(),
@@ -109,6 +110,15 @@ fn queues_delay_a_repetition_within_their_bounds() {
     let mut congested = Script::new(RetryPolicy::DEFAULT);
     congested.conditions.queueing_allowance = SECOND * 7;
     assert_eq!(congested.run_until(20), [(0, 1), (17, 1)]);
+}
+
+#[test]
+fn prompt_timeouts_wait_for_the_queues_once_and_only_for_a_reachable_recipient() {
+    for (is_cut_off, expected) in [(false, [0, 10, 20, 90, 160]), (true, [0, 10, 20, 30, 100])] {
+        let mut script = Script::new(RetryPolicy { prompt_timeout_count: 3, ..RetryPolicy::DEFAULT });
+        (script.conditions.queueing_allowance, script.conditions.is_cut_off) = (SECOND * 60, is_cut_off);
+        assert_eq!(Vec::from_iter(script.run_until(165).into_iter().map(|copy| copy.0)), expected);
+    }
 }
 
 #[test]

@@ -7,17 +7,21 @@ use std::collections::HashMap;
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{AggregationSecret, SigningKey, encode_value};
 use nexmoor_core::link::derive_link_public_key;
-use nexmoor_core::manifest::IssuedKey;
+use nexmoor_core::manifest::{IssuedKey, Medium};
 
-/// A smaller mesh meets its deadline with Ed25519, whose checks a corrupt device cannot make as expensive.
+/// Without collisions, a smaller mesh meets its deadline with Ed25519, whose checks a corrupt device cannot make as expensive.
 const MIN_NODE_COUNT: usize = 100;
+/// The same where frames collide. A small mesh has the longest certificates, since a site needs two thirds of all devices.
+const MIN_COLLIDING_NODE_COUNT: usize = 7;
 /// On a faster radio, a Cortex-A spends more time on the checks than the shorter certificates save.
 const MAX_BITS_PER_SECOND: u32 = 500_000;
 
 /// Returns whether the devices of `manifest` get BLS keys, unless the workflow sets `aggregate_signatures`.
-/// `journal/decisions/aggregated-certificates.md` has the measurements.
+/// `journal/decisions/aggregated-certificates.md` and `small-mesh-recovery.md` have the measurements.
 pub(crate) fn benefits_from_aggregation(manifest: &Manifest) -> bool {
-    manifest.devices.len() >= MIN_NODE_COUNT
+    let min_node_count =
+        if manifest.radio.medium == Medium::Ideal { MIN_NODE_COUNT } else { MIN_COLLIDING_NODE_COUNT };
+    manifest.devices.len() >= min_node_count
         && manifest.radio.bits_per_second.is_some_and(|rate| rate <= MAX_BITS_PER_SECOND)
 }
 

@@ -6,7 +6,7 @@ use nexmoor_core::crypto::{
     AggregateSignature, AggregationKey, Digest, PublicKey, Signature, SoftwareVerifier, Verifier,
     decode_value, encode_value,
 };
-use nexmoor_core::manifest::Workflow;
+use nexmoor_core::manifest::{Medium, Workflow};
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::{Signatures, Threshold, Vote, VoteCollector, VoteKey};
 use nexmoor_core::{Manifest, Mesh, NodeId};
@@ -71,6 +71,22 @@ fn by_default_only_a_large_mesh_on_a_slow_radio_aggregates() {
             expected,
             "{node_count}, {bits_per_second:?}"
         );
+    }
+}
+
+#[test]
+fn by_default_a_small_mesh_aggregates_where_frames_collide() {
+    for (node_count, medium, bits_per_second, expected) in [
+        (7, Medium::Hopping, 150_000, true),
+        (7, Medium::Shared, 150_000, true),
+        (6, Medium::Hopping, 150_000, false),
+        (7, Medium::Hopping, 1_200_000, false),
+    ] {
+        let mut deployment = Deployment::from_edges(node_count, build_chain(node_count), Workflow::default());
+        (deployment.radio.medium, deployment.radio.bits_per_second) = (medium, Some(bits_per_second));
+        let plan = build_plan(&deployment, &Registry::default(), KeySource::Seeded(1)).unwrap();
+        let has_keys = plan.mesh.get_manifest().has_aggregation_keys();
+        assert_eq!(has_keys, expected, "{node_count}, {medium:?}, {bits_per_second}");
     }
 }
 

@@ -423,8 +423,13 @@ impl EvictionMonitor {
         self.unreachable_candidates =
             self.candidates.1.iter().copied().filter(|node| !is_reachable(node)).collect();
         // Long queues explain the silence of a reachable device, and its replies to every root member would lengthen them.
+        // Those queues last until the mesh binds cycles again, which may need a candidate's answer.
+        let is_blocked = !regions.is_empty() || !has_quorum(&mesh, missing_count);
         let is_suspect = |node: &NodeId| {
-            !runtime.environment.is_congested() || !is_reachable(node) || stalled.contains(node)
+            !runtime.environment.is_congested()
+                || !is_reachable(node)
+                || stalled.contains(node)
+                || (is_blocked && self.candidates.1.contains(node))
         };
         let unheard = members.into_iter().chain(reserves).chain(self.candidates.1.iter().copied());
         let suspects = unheard.filter(is_suspect).collect();

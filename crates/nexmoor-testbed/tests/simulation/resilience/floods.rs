@@ -167,9 +167,11 @@ fn a_former_flooder_is_readmitted_if_the_council_needs_its_vote() {
 }
 
 /// Device 4 abstains after the loss of its disk, so the council needs device 3.
-#[test]
-fn a_repaired_sender_of_invalid_messages_is_readmitted_if_the_council_needs_it() {
-    let mut simulation = start_settled_mesh(&create_scenario(5, [(0, 1), (0, 2), (0, 4), (1, 4), (2, 3)]));
+fn assert_readmission_for_council(seed: u64) {
+    let scenario = create_scenario(5, [(0, 1), (0, 2), (0, 4), (1, 4), (2, 3)]);
+    let mut simulation = Simulation::new(&scenario, seed).unwrap();
+    simulation.run_until(30.0);
+    assert!(simulation.is_mesh_settled());
     let without_route = Message::Routed(Envelope {
         route: Vec::new(),
         trail: Vec::new(),
@@ -187,4 +189,16 @@ fn a_repaired_sender_of_invalid_messages_is_readmitted_if_the_council_needs_it()
     simulation.run_for(1.1);
     assert!(simulation.get_status(NodeId(2)).unwrap().neighbors[1].has_sent_corrupt_data);
     assert_total(&mut simulation, [0, 1, 4].into_iter(), 6.0);
+}
+
+#[test]
+fn a_repaired_sender_of_invalid_messages_is_readmitted_if_the_council_needs_it() {
+    assert_readmission_for_council(1);
+}
+
+/// The second proposer has begun its turn when the council can vote again, and the two interrupt each other's views.
+#[test]
+#[should_panic(expected = "the totals are")]
+fn known_issue_two_proposers_delay_the_round_after_a_stall() {
+    (2..=16).for_each(assert_readmission_for_council);
 }

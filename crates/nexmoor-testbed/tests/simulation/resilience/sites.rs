@@ -7,9 +7,11 @@ use nexmoor_core::{NodeId, Reason, Round};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{MEAN, assert_total, create_regions, find_ordinary_device, get_answer, start_settled_mesh};
+use super::{
+    MEAN, PERIOD_S, assert_total, create_regions, find_ordinary_device, get_answer, start_settled_mesh,
+};
 use crate::schedules::{
-    SETTLE_S, acknowledge_input, get_total, inject_fault, isolate_nodes, observe_messages,
+    SETTLE_S, acknowledge_input, edit_messages, get_total, inject_fault, isolate_nodes, observe_messages,
 };
 
 /// A mesh that has counted the input 5 of `device`, which is cut off since.
@@ -269,4 +271,26 @@ fn every_agent_reports_a_council_with_too_many_wiped_disks() {
             assert_eq!(simulation.is_settled(node), !is_stalled, "{node:?}");
         }
     }
+}
+
+/// The batches of a region without a working pair of sites keep the relays congested, so a repair cannot wait for short queues.
+#[test]
+fn two_dead_sites_are_replaced_during_lasting_congestion() {
+    let mut simulation = start_settled_mesh(&create_regions());
+    let mesh = simulation.get_mesh().clone();
+    let sites = &mesh.get_first_configuration().regions[0].0[..2];
+    let failed = Vec::from_iter(sites.iter().flat_map(|site| site.members.iter().copied()));
+    let [device, observer] = [0, 1].map(|index| find_ordinary_device(&mesh, index));
+    simulation.run_until(PERIOD_S - 1.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &failed, Fault::NEVER_S);
+    let running = (0..96).map(NodeId).filter(|node| !failed.contains(node));
+    edit_messages(&mut simulation, running, |message| {
+        if let Message::Routed(envelope) = message {
+            envelope.queueing_delay_s = Envelope::MAX_QUEUEING_DELAY_S;
+        }
+        true
+    });
+    simulation.run_until(PERIOD_S + 1.0);
+    simulation.submit_input(device, &[5.0]).unwrap();
+    assert!(simulation.wait_until(2.0 * SETTLE_S, |mesh| get_total(mesh, observer) == Some(100.0)));
 }

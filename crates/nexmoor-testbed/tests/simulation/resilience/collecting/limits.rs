@@ -69,8 +69,9 @@ fn start_calm_mesh(node_count: usize, overrides: &[(&str, &str)], has_waiting_cl
 #[test]
 #[should_panic(expected = "waited beyond rounds_per_device")]
 fn known_issue_a_client_that_waits_again_and_again_is_held_back() {
-    // A round without a phase is so short that the wait stays within the limit.
-    let mut simulation = start_calm_mesh(10, &[("allocation.method", "bisection")], true);
+    // A round without a phase, or with aggregated signatures, is so short that the wait stays within the limit.
+    let overrides = [("allocation.method", "bisection"), ("aggregate_signatures", "false")];
+    let mut simulation = start_calm_mesh(10, &overrides, true);
     simulation.run_until(40.0);
     for index in 0..14 {
         let start_index = simulation.get_history().len();
