@@ -49,6 +49,8 @@ My wrong guess was that the pace was the limit, and I built a pace of 0.6 interv
 
 ## What is missed
 
+These figures predate the three bytes of the claim id in each delivery, which [make the catch-up up to 1.8 times as long](../bugs/ledger/report_repeated_after_disk_loss_billed_twice.md).
+
 A full cycle of the backlog billed 32,000 deliveries at 4,000 devices, and 34,000 at 1,000. So a day takes about 3.4 hours at 4,000 devices, and 45 minutes at 1,000. Both are extrapolations, since a simulated day of 4,000 devices takes hours.
 
 The 32 outstanding requests are the limit now, and two thirds of the requests are small ones for health reports and indexes. Counting those as halves could gain a quarter. One request for several chunks, and positions within a shard instead of node ids, would each gain about 15%.

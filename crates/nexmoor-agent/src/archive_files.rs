@@ -1,4 +1,4 @@
-//! The archive's files in the data directory, which one thread reads and writes, so that no round waits for them.
+//! The archive's files in the data directory, which other threads read and write, so that no round waits for them.
 //!
 //! `archive.log`, `reports.log` and `history.log` are appended to. Each replaces its `.old` once it alone holds all that
 //! the agent keeps, which bounds both. `archive.manifest.N` holds a manifest that the agent keeps, or one of the latest [`MAX_MANIFEST_COUNT`].
@@ -53,6 +53,7 @@ enum FileResult {
     Read(u64, Vec<u8>),
 }
 
+#[derive(Clone)]
 struct ArchiveFiles {
     directory: PathBuf,
     recovery_key: PublicKey,
@@ -144,6 +145,10 @@ impl ArchiveFiles {
             .collect()
     }
 
+    fn read_old_round(&self, cycle: u64) -> Vec<u8> {
+        self.read_file(&format_round_name(cycle), MAX_ARCHIVE_BYTES)
+    }
+
     fn read_archive(&self) -> StoredArchive {
         let read_manifest = |index| self.read_manifest(index);
         StoredArchive {
@@ -220,7 +225,6 @@ impl ArchiveFiles {
                     bytes,
                 )
             }
-            ArchiveWrite::ReadOldRound(_) => Ok(()),
         }
     }
 
@@ -235,11 +239,7 @@ impl ArchiveFiles {
         let mut unsaved_manifest = None;
         while let Some(write) = writes.blocking_recv() {
             let mut result = Ok(());
-            if let ArchiveWrite::ReadOldRound(cycle) = write {
-                let bytes = self.read_file(&format_round_name(cycle), MAX_ARCHIVE_BYTES);
-                let _ = results.send(FileResult::Read(cycle, bytes));
-                continue;
-            } else if matches!(write, ArchiveWrite::Manifest(_)) {
+            if matches!(write, ArchiveWrite::Manifest(_)) {
                 unsaved_manifest = Some(write);
             } else if matches!(write, ArchiveWrite::OldRound { .. }) {
                 result = self.perform_write(&write);
@@ -273,13 +273,16 @@ fn report_result(has_failed: &AtomicBool, result: io::Result<()>) {
     }
 }
 
-/// At most one request is outstanding, which bounds both channels. Later changes wait in the agent's own archive.
+/// At most one write and one read are outstanding, which bounds both channels. Later changes wait in the agent's own archive.
 pub(crate) struct ArchiveWriter {
     writes: mpsc::UnboundedSender<ArchiveWrite>,
     results: mpsc::UnboundedReceiver<FileResult>,
+    result_sender: mpsc::UnboundedSender<FileResult>,
     is_busy: bool,
-    min_version: Arc<AtomicU32>,
-    has_failed: Arc<AtomicBool>,
+    /// Whether the outstanding write is that of an old round, which a read must follow.
+    is_writing_round: bool,
+    is_reading: bool,
+    files: ArchiveFiles,
     thread: thread::Thread,
 }
 
@@ -289,15 +292,24 @@ impl ArchiveWriter {
         let ((writes, write_receiver), (result_sender, results)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let files = ArchiveFiles::new(directory, recovery_key);
-        let (min_version, has_failed) = (files.min_version.clone(), files.has_failed.clone());
-        let run_thread = move || files.run_thread(write_receiver, &result_sender);
+        let (thread_files, thread_sender) = (files.clone(), result_sender.clone());
+        let run_thread = move || thread_files.run_thread(write_receiver, &thread_sender);
         let thread = thread::Builder::new().name("archive".into()).spawn(run_thread)?.thread().clone();
-        Ok(Self { writes, results, is_busy: true, min_version, has_failed, thread })
+        Ok(Self {
+            writes,
+            results,
+            result_sender,
+            is_busy: true,
+            is_writing_round: false,
+            is_reading: false,
+            files,
+            thread,
+        })
     }
 
     /// Returns the problem for the agent's status while writes fail.
     pub fn find_problem(&self) -> Option<Problem> {
-        self.has_failed.load(Ordering::Relaxed).then(|| Problem {
+        self.files.has_failed.load(Ordering::Relaxed).then(|| Problem {
             code: "archive_unwritable".into(),
             neighbor: None,
             explanation: "The archive files cannot be written, so a restart may lose cycles and delivery reports that no \
@@ -316,38 +328,45 @@ impl ArchiveWriter {
     ) -> bool {
         let mut is_restored = false;
         while let Poll::Ready(Some(result)) = self.results.poll_recv(context) {
-            self.is_busy = false;
             match result {
                 FileResult::Restored(stored) => {
                     agent.restore_archive(now, stored);
-                    is_restored = true;
+                    (self.is_busy, is_restored) = (false, true);
                 }
-                FileResult::Written => {}
-                FileResult::Read(cycle, bytes) => agent.handle_old_round(now, cycle, bytes),
+                FileResult::Written => (self.is_busy, self.is_writing_round) = (false, false),
+                FileResult::Read(cycle, bytes) => {
+                    agent.handle_old_round(now, cycle, bytes);
+                    self.is_reading = false;
+                }
             }
         }
         is_restored
     }
 
-    /// Starts the next write of `agent`, unless one is outstanding.
+    /// Starts the next write and the next read of `agent`, unless one is outstanding.
     pub fn start_write(&mut self, agent: &mut Agent) {
         if !self.is_busy
             && let Some(write) = agent.poll_archive_write()
         {
             self.is_busy = true;
             let oldest = agent.list_former_manifests().next().unwrap_or(agent.get_signed_manifest());
-            self.min_version.store(oldest.get_header().version, Ordering::Relaxed);
+            self.is_writing_round = matches!(write, ArchiveWrite::OldRound { .. });
+            self.files.min_version.store(oldest.get_header().version, Ordering::Relaxed);
             let _ = self.writes.send(write);
+        }
+        if let Some(cycle) = agent.poll_archive_read().filter(|_| !self.is_reading && !self.is_writing_round)
+        {
+            let (files, sender) = (self.files.clone(), self.result_sender.clone());
+            let read_round = move || drop(sender.send(FileResult::Read(cycle, files.read_old_round(cycle))));
+            self.is_reading = thread::Builder::new().name("archive read".into()).spawn(read_round).is_ok();
         }
     }
 
     /// Waits for the outstanding write and for the remaining ones of `agent`. Each is attempted once more at most.
     pub async fn stop_thread(self, agent: &mut Agent) {
-        let Self { writes, mut results, thread, .. } = self;
-        let remaining = std::iter::from_fn(|| agent.poll_archive_write());
-        let remaining = remaining.take_while(|write| !matches!(write, ArchiveWrite::ReadOldRound(_)));
-        remaining.for_each(|write| drop(writes.send(write)));
-        drop(writes);
+        let Self { writes, mut results, result_sender, thread, .. } = self;
+        std::iter::from_fn(|| agent.poll_archive_write()).for_each(|write| drop(writes.send(write)));
+        drop((writes, result_sender));
         thread.unpark();
         while results.recv().await.is_some() {}
     }
@@ -360,22 +379,18 @@ mod tests {
     #[test]
     fn old_rounds_are_listed_read_and_removed() {
         let directory = tempfile::tempdir().unwrap();
-        let ((writes, write_receiver), (result_sender, mut results)) =
+        let ((writes, write_receiver), (result_sender, _results)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         for (cycle, removed_cycles) in [(5, vec![]), (6, vec![]), (7, vec![5])] {
             writes
                 .send(ArchiveWrite::OldRound { cycle, bytes: vec![cycle as u8; 3], removed_cycles })
                 .unwrap();
         }
-        [5, 6].into_iter().for_each(|cycle| writes.send(ArchiveWrite::ReadOldRound(cycle)).unwrap());
         drop(writes);
         ArchiveFiles::new(directory.path().into(), [0; 32]).run_thread(write_receiver, &result_sender);
-        let reads = std::iter::from_fn(|| results.try_recv().ok()).filter_map(|result| match result {
-            FileResult::Read(cycle, bytes) => Some((cycle, bytes)),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(reads), [(5, vec![]), (6, vec![6; 3])]);
-        let mut listed = ArchiveFiles::new(directory.path().into(), [0; 32]).read_archive().old_rounds;
+        let files = ArchiveFiles::new(directory.path().into(), [0; 32]);
+        assert_eq!([5, 6].map(|cycle| files.read_old_round(cycle)), [vec![], vec![6; 3]]);
+        let mut listed = files.read_archive().old_rounds;
         listed.sort();
         assert_eq!(listed, [(6, 3), (7, 3)]);
     }

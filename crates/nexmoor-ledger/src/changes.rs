@@ -1,8 +1,8 @@
 //! Lets a reader follow a ledger: lists the cycles and the volumes that have changed since its last call.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
-use nexmoor_core::delivery::ReportId;
+use nexmoor_core::delivery::{Entry, Event, KeyPrefix, ReportId, list_adjacent_cycles};
 use serde::{Deserialize, Serialize};
 
 use crate::reports::get_entry_cycles;
@@ -70,6 +70,24 @@ impl Ledger {
             .collect())
     }
 
+    /// Returns the cycles around `entry` in which the device with `key` may have repeated its delivery. `devices_by_cycle`
+    /// caches [`Self::list_repeating_devices`].
+    fn list_repetition_cycles(
+        &self,
+        (key, entry): (KeyPrefix, &Entry),
+        devices_by_cycle: &mut BTreeMap<u64, BTreeSet<KeyPrefix>>,
+    ) -> Result<Vec<u64>, LedgerError> {
+        let is_delivery = matches!(entry.event, Event::Delivered { .. } | Event::Redated { .. });
+        let mut cycles = Vec::new();
+        for cycle in list_adjacent_cycles(entry.cycle).filter(|cycle| is_delivery && *cycle != entry.cycle) {
+            if let btree_map::Entry::Vacant(vacant) = devices_by_cycle.entry(cycle) {
+                vacant.insert(Self::list_repeating_devices(&self.read_reports(cycle)?, cycle));
+            }
+            cycles.extend(devices_by_cycle[&cycle].contains(&key).then_some(cycle));
+        }
+        Ok(cycles)
+    }
+
     /// Returns the effect of the next reports after `cursor`. It starts at the first report if the file lacks that one.
     pub fn list_volume_changes(&self, cursor: Option<ReportCursor>) -> Result<VolumeChanges, LedgerError> {
         let last_number = match cursor {
@@ -77,6 +95,7 @@ impl Ledger {
             _ => 0,
         };
         let (mut changes, mut change_count) = (VolumeChanges::default(), 0);
+        let mut repeating_devices = BTreeMap::new();
         for next in self.select_cursors("number > ? ORDER BY number LIMIT 4096", last_number)? {
             let mut reports = vec![self.read_report(next.number)?];
             if reports[0].format1.is_some() {
@@ -85,10 +104,12 @@ impl Ledger {
                 }
             }
             for stored in reports {
-                for cycles in stored.report.entries.iter().map(get_entry_cycles) {
-                    let (first, last) = cycles.into_inner();
+                for entry in &stored.report.entries {
+                    let (first, last) = get_entry_cycles(entry).into_inner();
+                    let mut changed_cycles =
+                        self.list_repetition_cycles((stored.report.device, entry), &mut repeating_devices)?;
+                    changed_cycles.push(first);
                     // In a range of missed cycles, only the recorded ones have volumes.
-                    let mut changed_cycles = vec![first];
                     if first < last && last <= i64::MAX as u64 {
                         let query = "SELECT cycle FROM cycles WHERE cycle > ? AND cycle <= ?";
                         changed_cycles

@@ -10,7 +10,9 @@ use std::thread;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::crypto::{Digest, SoftwareVerifier, decode_value, encode_value};
-use nexmoor_core::delivery::{DeliveryReport, Entry, Event, ReportId, SignedReport, format1};
+use nexmoor_core::delivery::{
+    DeliveryReport, Entry, Event, ReportId, SignedReport, format1, list_adjacent_cycles,
+};
 use rusqlite::types::Value;
 use rusqlite::{Transaction, TransactionBehavior, params_from_iter};
 use serde::{Deserialize, Serialize};
@@ -284,13 +286,13 @@ impl Ledger {
         Ok(self.connection.query_row(query, [], |row| row.get(0))?)
     }
 
-    /// Returns a number that grows with each report about `cycle`.
+    /// Returns a number that grows with each report that can change the volumes of `cycle`.
     pub fn count_report_ranges(&self, cycle: u64) -> Result<u64, LedgerError> {
         if !self.has_report_tables {
             return Ok(0);
         }
         let query = format!("SELECT count(*) FROM ({})", build_number_query());
-        Ok(self.connection.query_row(&query, [cycle; 2], |row| row.get(0))?)
+        Ok(self.connection.query_row(&query, list_adjacent_cycles(cycle).into_inner(), |row| row.get(0))?)
     }
 
     /// Returns whether some report is about one of `cycles`.

@@ -39,13 +39,32 @@ impl Ledger {
         }))
     }
 
-    /// Returns whether the report of `end` is that of a valve. A malformed one is left to `verify`.
-    fn has_valve(&self, end: &ReportEnd) -> Result<bool, LedgerError> {
-        match self.read_report(end.number) {
-            Ok(stored) => Ok(stored.report.entries.iter().any(|entry| entry.event.is_about_grant())),
-            Err(LedgerError::Locked) => Err(LedgerError::Locked),
-            Err(_) => Ok(false),
+    /// Returns whether the disk that has sent the report of `end` has granted a cycle. The reports before that one are read only
+    /// for a device that has reported water. A malformed one is left to `verify`.
+    fn has_valve(&self, key: KeyPrefix, end: &ReportEnd) -> Result<bool, LedgerError> {
+        let query = "SELECT 1 FROM delivery_reports WHERE boot BETWEEN ? AND ? AND total > 0";
+        let boots = [[0; 6], [u8::MAX; 6]].map(|boot| [&key[..], &boot].concat());
+        let mut next = Some((end.number, end.sequence));
+        while let Some((number, sequence)) = next {
+            let report = match self.read_report(number) {
+                Ok(stored) => stored.report,
+                Err(LedgerError::Locked) => return Err(LedgerError::Locked),
+                Err(_) => break,
+            };
+            if report.entries.iter().any(|entry| entry.event.is_about_grant()) {
+                return Ok(true);
+            }
+            if number == end.number && !self.connection.prepare_cached(query)?.exists(boots.clone())? {
+                break;
+            }
+            let query =
+                "SELECT report, last_sequence FROM delivery_sequences WHERE device = ? AND last_sequence < ?
+                ORDER BY last_sequence DESC LIMIT 1";
+            let values = (key, sequence.min(report.sequences.previous.saturating_add(1)));
+            next =
+                self.connection.prepare_cached(query)?.query_row(values, |row| row.try_into()).optional()?;
         }
+        Ok(false)
     }
 
     /// Returns a gap for each valve of `mesh` whose reports end long before a round that it was present in, unless it has
@@ -66,7 +85,9 @@ impl Ledger {
             let is_overdue = |end: &ReportEnd| end.cycle < latest.cycle.saturating_sub(MAX_LAG_CYCLE_COUNT);
             let Some(end) = self.find_report_end(key, u64::MAX)?.filter(is_overdue) else { continue };
             let query = "SELECT 1 FROM delivery_ends WHERE device = ? AND sequence >= ?";
-            if !self.has_valve(&end)? || self.connection.prepare_cached(query)?.exists((key, end.sequence))? {
+            if !self.has_valve(key, &end)?
+                || self.connection.prepare_cached(query)?.exists((key, end.sequence))?
+            {
                 continue;
             }
             let query = "SELECT cycles.cycle FROM cycles CROSS JOIN devices USING (cycle)
@@ -114,6 +135,6 @@ impl Ledger {
             return Ok(false);
         }
         let is_recent = |end: &ReportEnd| end.cycle >= cycle.saturating_sub(MAX_LAG_CYCLE_COUNT);
-        self.find_report_end(key, cycle)?.filter(is_recent).map_or(Ok(false), |end| self.has_valve(&end))
+        self.find_report_end(key, cycle)?.filter(is_recent).map_or(Ok(false), |end| self.has_valve(key, &end))
     }
 }

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
 
 use nexmoor_core::delivery::{
-    CycleDelivery, DeliveryReport, Entry, Event, KeyPrefix, get_key_prefix, summarize_reports,
+    CycleDelivery, DeliveryReport, Entry, Event, KeyPrefix, get_key_prefix, list_adjacent_cycles,
+    summarize_reports,
 };
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::{Mesh, Reason};
@@ -147,12 +148,40 @@ fn list_unlisted_devices(statements: BTreeMap<KeyPrefix, Statement>) -> Vec<Unli
 }
 
 impl Ledger {
+    /// Returns the devices among `reports` with a delivery in `cycle` that may repeat one of an adjacent cycle.
+    pub(crate) fn list_repeating_devices(reports: &[StoredReport], cycle: u64) -> BTreeSet<KeyPrefix> {
+        let may_repeat = |entry: &Entry| entry.cycle == cycle && entry.is_outage_water();
+        let reports = reports.iter().filter(|stored| stored.report.entries.iter().any(may_repeat));
+        reports.map(|stored| stored.report.device).collect()
+    }
+
+    /// Returns what `devices` state about the cycles before and after `cycle`.
+    fn read_adjacent_reports(
+        &self,
+        cycle: u64,
+        devices: &BTreeSet<KeyPrefix>,
+    ) -> Result<BTreeMap<KeyPrefix, Vec<DeliveryReport>>, LedgerError> {
+        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        for adjacent in list_adjacent_cycles(cycle).filter(|other| *other != cycle && !devices.is_empty()) {
+            for StoredReport { report, .. } in self.read_reports(adjacent)? {
+                if devices.contains(&report.device) {
+                    reports.entry(report.device).or_default().push(select_entries(&report, adjacent));
+                }
+            }
+        }
+        Ok(reports)
+    }
+
     fn read_statements(&self, cycle: u64) -> Result<BTreeMap<KeyPrefix, Statement>, LedgerError> {
         let (mut reports, mut statements) = (self.read_reports(cycle)?, BTreeMap::new());
+        let adjacent_reports =
+            self.read_adjacent_reports(cycle, &Self::list_repeating_devices(&reports, cycle))?;
         reports.sort_by_key(|stored| stored.report.device);
         for reports in reports.chunk_by(|first, second| first.report.device == second.report.device) {
             let selected = Vec::from_iter(reports.iter().map(|stored| select_entries(&stored.report, cycle)));
-            let delivery = summarize_reports(&selected).remove(&cycle).unwrap_or_default();
+            let adjacent = adjacent_reports.get(&reports[0].report.device).into_iter().flatten();
+            let delivery =
+                summarize_reports(selected.iter().chain(adjacent)).remove(&cycle).unwrap_or_default();
             let is_first_cycle = |stored: &&StoredReport| {
                 stored.report.entries.first().is_some_and(|entry| entry.cycle == cycle)
             };

@@ -1,21 +1,30 @@
-# A claim's report that is repeated as outage water on an empty disk is billed twice
+# A claim's report that is repeated as outage water on an empty disk was billed twice
 
 A model tester repeated a report after its device's disk was replaced, got 422 `unknown_claim`, and passed `age_s` as that error suggested (`report_repeated_after_disk_loss_billed_twice`). The ledger billed 3 m³ for 1.5. Commit f040e541 billed it once.
 
 ## Cause
 
-A grant's entry has no claim id any more, which would be 8 bytes beside a volume of 2. So the ledger cannot tell that both entries are one delivery.
+A grant's entry had no claim id any more, which would be 8 bytes beside a volume of 2. So the ledger could not tell that both entries are one delivery.
 
-## What was done
+## Fix
 
-The error and the manual no longer offer `age_s` for a lost claim, and say why. The script still fails, since it passes `age_s` in any case.
+A grant's delivery keeps three bytes of its id's hash. Outage water counts as a repetition if its device has such a delivery with the same bytes and the same volume, in the same cycle or an adjacent one. The grant's cycle is billed.
+Commit f040e541 compared only within a cycle. That misses a valve that reports at its cycle's end, since `age_s` then names the next cycle. For the same reason, outage water now counts once if the previous cycle has its whole id and its volume.
+
+A report can thus change an adjacent cycle. The MQTT publisher and the dashboard follow that, since the first report often arrives after its repetition, as a neighbor's standby copy.
 
 | rejected | reason |
 | --- | --- |
-| Accept an unknown id with a `cycle` that this disk cannot know, as that cycle's grant. | It bills once, and is the best candidate. But unknown ids are refused by decision, and it does not help a client that passes `age_s`. |
-| Count outage water once if a grant of its cycle has the same volume. | A valve that doses fixed portions would lose true water. |
-| Put the id back into the entry. | Over three times the bytes of a backlog. |
+| Tell clients never to pass `age_s` for a claim. | It was the first attempt. The water of a lost claim could then not be billed at all, and a client of the released version does pass it. |
+| Accept an unknown id with a `cycle` that this disk cannot know. | Unknown ids are refused by decision, and it does not help a client that passes `age_s`. |
+| Compare only the volumes, perhaps only after a lost disk. | A valve that doses fixed portions would lose true water. |
+| Two bytes. | Such a valve would lose one portion in 65,536 outages, which a fleet of 4,000 reaches in 16 outages. With three bytes it takes 4,000 outages of the whole fleet. |
+| The whole hash. | Three times the bytes of a backlog. |
 
-## Test
+## Cost
 
-`known_issue_a_claims_report_that_is_repeated_as_outage_water_on_an_empty_disk_is_billed_twice`.
+By count, a delivery in a bundle grows from 3.4 to 6.4 bytes, and one in a batch from 5.3 to 8.3. So a recorder's [catch-up](../../decisions/catch-up.md) takes up to 1.8 times as long, and a replica's 1 MiB lasts about 18 hours instead of a day. Neither was measured at 4,000 devices.
+
+## Tests
+
+`a_claims_report_that_is_repeated_as_outage_water_on_an_empty_disk_is_billed_once`, `outage_water_with_the_volume_of_a_claims_report_and_another_id_is_billed_too`, `a_report_that_arrives_after_its_repetition_lists_the_repetitions_cycle_as_changed`.

@@ -118,6 +118,7 @@ fn poll_claim(
         ClaimError::AlreadyReported(_) => (StatusCode::CONFLICT, "already_reported"),
         ClaimError::HistoryUnknown(_) => (StatusCode::CONFLICT, "claim_history_unknown"),
         ClaimError::InputOutdated(_) => (StatusCode::CONFLICT, "input_outdated"),
+        ClaimError::Retired => (StatusCode::SERVICE_UNAVAILABLE, "device_retired"),
     };
     Err(ApiError::new(status, code, error.to_string()))
 }

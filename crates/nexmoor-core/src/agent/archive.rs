@@ -38,7 +38,13 @@ impl Agent {
         write
     }
 
-    /// Takes the content of the file that an [`ArchiveWrite::ReadOldRound`] has named, as far as it could be read.
+    /// Returns a cycle whose [`ArchiveWrite::OldRound`] the driver passes to [`Self::handle_old_round`] before it polls again. A
+    /// read must not wait for an append to a log, which never ends on a full disk.
+    pub fn poll_archive_read(&self) -> Option<u64> {
+        self.protocol.archive.poll_read()
+    }
+
+    /// Takes the content of the file that [`Self::poll_archive_read`] has named, as far as it could be read.
     pub fn handle_old_round(&mut self, now: Instant, cycle: u64, bytes: Vec<u8>) {
         let Protocol { archive, runtime, health, .. } = &mut self.protocol;
         runtime.environment.now = now;

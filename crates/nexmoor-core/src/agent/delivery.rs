@@ -116,6 +116,9 @@ impl Agent {
         claim_id: &str,
         cycle: Option<u64>,
     ) -> Result<Poll<Grant>, ClaimError> {
+        if self.protocol.deliveries.is_retired {
+            return Err(ClaimError::Retired);
+        }
         self.run_protocol(now, |_| ());
         let workflow = &self.get_binding_mesh().get_manifest().workflow;
         workflow.find_allocation_stage().ok_or(ClaimError::NoAllocationStage)?;

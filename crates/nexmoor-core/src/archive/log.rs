@@ -42,7 +42,7 @@ impl LogKind {
     }
 }
 
-/// Data that a driver should make durable, or read again. No round waits for it.
+/// Data that a driver should make durable. No round waits for it.
 #[derive(Clone)]
 pub enum ArchiveWrite {
     /// Bytes to append to a log.
@@ -52,8 +52,6 @@ pub enum ArchiveWrite {
     /// The content of the file of `cycle`, and the cycles whose files are no longer needed. A failure is not repeated.
     #[allow(missing_docs)]
     OldRound { cycle: u64, bytes: Vec<u8>, removed_cycles: Vec<u64> },
-    /// A cycle whose file the driver passes to [`Agent::handle_old_round`](crate::Agent::handle_old_round) before it polls again.
-    ReadOldRound(u64),
 }
 
 /// The [`ArchiveWrite`]s of earlier boots.

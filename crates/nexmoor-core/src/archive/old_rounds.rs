@@ -91,9 +91,9 @@ impl OldRounds {
         }
     }
 
-    /// Returns the next read. The previous one must have ended.
-    pub fn poll_read(&self) -> Option<ArchiveWrite> {
-        self.unread_cycles.last().copied().map(ArchiveWrite::ReadOldRound)
+    /// Returns the cycle of the next read. The previous one must have ended.
+    pub fn poll_read(&self) -> Option<u64> {
+        self.unread_cycles.last().copied()
     }
 
     /// Takes the content of the file of `cycle`, and returns the fetches that have waited for it.

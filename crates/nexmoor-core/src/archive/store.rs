@@ -217,7 +217,12 @@ impl Archive {
             *is_saved = true;
             return Some(ArchiveWrite::Manifest(manifest.clone()));
         }
-        self.poll_expired_round(environment).or_else(|| self.old_rounds.poll_read())
+        self.poll_expired_round(environment)
+    }
+
+    /// Returns a cycle whose file a request waits for.
+    pub fn poll_read(&self) -> Option<u64> {
+        self.old_rounds.poll_read()
     }
 
     /// Returns whether [`Self::find_part`] needs a read of the driver for `key`, and has that started.
@@ -225,7 +230,7 @@ impl Archive {
         self.old_rounds.request_read(key) && self.parts.iter().all(|part| part.content.key != key)
     }
 
-    /// Takes the result of an [`ArchiveWrite::ReadOldRound`], and answers the fetches that have waited for it.
+    /// Takes the file that [`Self::poll_read`] has named, and answers the fetches that have waited for it.
     pub fn handle_old_round(&mut self, runtime: &mut Runtime, health: &Health, cycle: u64, bytes: Vec<u8>) {
         for (requester, key, index) in self.old_rounds.handle_read(&runtime.environment, cycle, bytes) {
             self.send_chunk(runtime, health, requester, (key, index));

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::report::{GRANT_ID, MAX_MISSED_COUNT, MAX_REPORT_ENTRY_COUNT};
+use super::report::{MAX_MISSED_COUNT, MAX_REPORT_ENTRY_COUNT, shorten_id};
 use super::{
     ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, ReplicatedEntries, SEQUENCES_PER_CYCLE, Sequences,
     format1,
@@ -102,7 +102,7 @@ pub(super) struct Receipt {
 impl Receipt {
     /// Returns the id in the entry of its delivery.
     pub fn get_entry_id(&self) -> ClaimHash {
-        if self.granted.is_some() && !self.has_format1_entry { GRANT_ID } else { self.id }
+        if self.granted.is_some() && !self.has_format1_entry { shorten_id(self.id) } else { self.id }
     }
 }
 

@@ -71,6 +71,8 @@ pub enum ClaimError {
          input field or a number as its `maximum`"
     )]
     InputOutdated(u64),
+    #[error("{}", ReportError::Retired)]
+    Retired,
     #[error("the claim cannot be written to the data directory; repeat it with the same claim_id")]
     WriteFailed,
 }
@@ -114,8 +116,8 @@ pub enum ReportError {
     ImpossibleVolume { volume: f64, limit: f64 },
     #[error(
         "the agent has granted no claim with this claim_id among its latest 32, or has lost its disk since; repeat the \
-         report with the claim_id of the grant. Only water that had no claim takes age_s: the ledger may already have an \
-         earlier report of a lost claim, and would bill both"
+         report with the claim_id of the grant. For water without a claim, or under a lost one, also pass age_s, the \
+         seconds since the delivery"
     )]
     UnknownClaim,
     #[error(

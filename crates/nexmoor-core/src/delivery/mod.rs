@@ -49,7 +49,7 @@ pub use self::report::{
 };
 use self::standby::CopySender;
 pub use self::standby::{MAX_COPY_WAIT, ReplicatedEntries};
-pub use self::summary::{CycleDelivery, summarize_reports};
+pub use self::summary::{CycleDelivery, list_adjacent_cycles, summarize_reports};
 pub(crate) use self::transfer::get_write_interval;
 use crate::Instant;
 use crate::manifest::Policy;

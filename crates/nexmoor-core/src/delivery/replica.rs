@@ -194,6 +194,7 @@ impl Replica {
     pub fn take_changes(&mut self, now: Instant, interval: Duration) -> Vec<ReplicaChange> {
         let [_, outstanding, due] = &mut self.acknowledgments;
         due.append(outstanding);
+        self.standby.handle_write_end(now);
         match self.find_write_time() {
             Some(time) if now < time => return Vec::new(),
             Some(_) => self.next_write_time = now + interval,

@@ -29,8 +29,11 @@ pub const MAX_VOLUME: f64 = 1e15;
 pub const SEQUENCES_PER_CYCLE: u64 = 256;
 /// The largest sequence number and cycle, so that both fit in a signed integer.
 const MAX_SEQUENCE: u64 = 1 << 62;
-/// The id in the entries of a grant. A device grants a cycle once, so the cycle identifies the grant.
+/// The id in the entry of a grant. A device grants a cycle once, so the cycle identifies the grant.
 pub(super) const GRANT_ID: ClaimHash = [0; 8];
+/// The bytes of a claim's id that the entry of its delivery keeps. They are compared only if the device, the volume and
+/// nearly the cycle are equal too, and each byte slows a recorder's catch-up by a quarter.
+const SHORT_ID_BYTES: usize = 3;
 
 /// The first bytes of a device's signing key. Unlike a [`NodeId`], it is the same under every manifest.
 pub type KeyPrefix = [u8; 8];
@@ -41,13 +44,25 @@ pub type ReportId = [u8; 8];
 /// The hash of a batch's signature.
 pub(super) type SignatureHash = [u8; 8];
 
+/// Returns the id in the entry of the delivery under the claim `id`.
+pub(super) fn shorten_id(mut id: ClaimHash) -> ClaimHash {
+    id[SHORT_ID_BYTES..].fill(0);
+    id
+}
+
+/// Returns whether `id` is that of a grant or of its delivery, unless an earlier release has recorded the grant.
+pub(super) fn is_grant_id(id: ClaimHash) -> bool {
+    shorten_id(id) == id
+}
+
 /// What has happened at a device in a cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Event {
     /// The agent has granted the cycle. Only a report of [`format1`] has an `id` other than zero.
     Claimed { id: ClaimHash, granted: f64 },
-    /// A client has reported its final `volume`, under the `id` of its claim. Any other `id` is that of outage water.
+    /// A client has reported its final `volume`, under the first bytes of its claim's `id`, or under the `id` of its
+    /// claim of [`format1`]. Any other `id` is that of outage water.
     Delivered { id: ClaimHash, volume: f64 },
     /// The cycle has ended without a grant, at a device whose clients have claimed earlier cycles.
     Unclaimed,
@@ -69,7 +84,11 @@ impl Event {
 
     /// Returns whether only a device with a valve has this event. Such a device has an entry about each cycle that it runs in.
     pub fn is_about_grant(&self) -> bool {
-        matches!(self, Self::Claimed { .. } | Self::Delivered { id: GRANT_ID, .. } | Self::Unclaimed)
+        matches!(self, Self::Claimed { .. } | Self::Unclaimed) || self.is_grant_delivery()
+    }
+
+    fn is_grant_delivery(&self) -> bool {
+        matches!(*self, Self::Delivered { id, .. } if is_grant_id(id))
     }
 
     pub(super) fn is_well_formed(&self) -> bool {
@@ -117,6 +136,11 @@ impl Entry {
             // The device has had the round of this cycle, and so its schedule.
             _ => Some(self),
         }
+    }
+
+    /// Returns whether this is outage water, which may repeat another delivery. An entry of [`format1`] has no time, and is none.
+    pub fn is_outage_water(&self) -> bool {
+        matches!(self.event, Event::Delivered { .. }) && self.start_ms == self.end_ms && self.start_ms > 0
     }
 
     /// Returns the cycles that this entry is about.
@@ -169,7 +193,7 @@ impl DeliveryReport {
 
     /// Removes each grant whose delivery is in the report. No bill needs its volume, which has 8 incompressible bytes.
     pub(super) fn remove_reported_grants(mut self) -> Self {
-        let is_delivery = |entry: &&Entry| matches!(entry.event, Event::Delivered { id: GRANT_ID, .. });
+        let is_delivery = |entry: &&Entry| entry.event.is_grant_delivery();
         let cycles = Vec::from_iter(self.entries.iter().filter(is_delivery).map(|entry| entry.cycle));
         self.entries.retain(|entry| {
             !matches!(entry.event, Event::Claimed { id: GRANT_ID, .. }) || !cycles.contains(&entry.cycle)

@@ -3,7 +3,7 @@
 //! Invariant: a neighbor drops a copy only once the device has stated that the replicas hold it. Any other copy goes to the
 //! replicas. A copy crosses one link, so it does not wait for the binding round.
 
-use alloc::collections::{BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -28,6 +28,8 @@ use crate::{Instant, NodeId};
 
 /// The longest wait of a client for a copy. It is below the request timeout of the example controllers of all releases.
 pub const MAX_COPY_WAIT: Duration = Duration::from_secs(3);
+/// A neighbor whose write of a copy has taken this long, as on a full disk, refuses, so that the sender asks the next.
+const MAX_WRITE_TIME: Duration = Duration::from_secs(1);
 /// A copy goes to the replicas once its boot has sent no further one for this many periods. That covers a failed collector.
 const STANDBY_PERIOD_COUNT: u32 = 2;
 /// Beyond this memory, the oldest copy goes to the replicas at once. It holds a day's copies of three neighbors.
@@ -57,6 +59,10 @@ pub(super) struct StandbyCopies {
     copies: VecDeque<StandbyCopy>,
     /// These start no write of their own, since a copy that returns after a restart only repeats a report.
     pub unsaved_releases: Vec<ReportId>,
+    /// Since when some copy has waited for the start or the end of its write.
+    wait_start: Option<Instant>,
+    /// The latest request of each neighbor since then, until it is refused.
+    waiting_requests: BTreeMap<NodeId, Digest>,
 }
 
 impl StandbyCopies {
@@ -97,6 +103,25 @@ impl StandbyCopies {
 
     pub fn has_unsaved_copy(&self) -> bool {
         self.copies.iter().any(|copy| !copy.is_saved)
+    }
+
+    /// Notes that all earlier writes are durable at `now`.
+    pub fn handle_write_end(&mut self, now: Instant) {
+        self.wait_start = self.has_unsaved_copy().then_some(now);
+        if self.wait_start.is_none() {
+            self.waiting_requests.clear();
+        }
+    }
+
+    /// Refuses the requests whose write is overdue. Their copies stay in memory, since the other neighbors' disks may be full too.
+    fn refuse_overdue_requests(&mut self, runtime: &mut Runtime) {
+        if let Some(start) = self.wait_start.filter(|_| !self.waiting_requests.is_empty())
+            && runtime.environment.poll_deadline(Timer::DeliveryHandover, start + MAX_WRITE_TIME)
+        {
+            for (sender, id) in core::mem::take(&mut self.waiting_requests) {
+                send_acknowledgment(runtime, sender, id, ConfirmationStatus::Unable);
+            }
+        }
     }
 
     pub fn take_unsaved_copies(&mut self) -> impl Iterator<Item = SignedReport> {
@@ -195,6 +220,8 @@ impl Deliveries {
             .iter()
             .for_each(|signed| _ = replica.standby.insert_copy(Some(environment.now), signed.clone()));
         replica.queue_acknowledgment(sender, request.compute_id());
+        replica.standby.wait_start.get_or_insert(environment.now);
+        replica.standby.waiting_requests.insert(sender, request.compute_id());
     }
 
     /// Returns what a neighbor may drop. While transfers fail, the replicated sequence also passes entries that only this
@@ -272,6 +299,7 @@ impl Deliveries {
     /// Sends and releases this device's copies, and passes the overdue ones of its neighbors to `replica`.
     pub(super) fn advance_standby_copies(&mut self, runtime: &mut Runtime, replica: &mut Replica) {
         self.advance_own_copy(runtime);
+        replica.standby.refuse_overdue_requests(runtime);
         if !self.copy_sender.holders.is_empty() {
             self.announce_replicated_entries(runtime);
         }

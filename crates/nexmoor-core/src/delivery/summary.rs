@@ -4,8 +4,9 @@
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
-use super::report::GRANT_ID;
+use super::report::{GRANT_ID, is_grant_id, shorten_id};
 use super::{ClaimHash, DeliveryReport, Entry, Event};
 
 /// What a device's reports state about one cycle.
@@ -25,7 +26,26 @@ pub struct CycleDelivery {
     pub is_offered: Option<bool>,
 }
 
-/// Returns what the verified `reports` of one device state, by cycle. A delivery that several reports hold counts once.
+/// Returns `cycle` and the cycles whose entries can change its summary. A repeated report is dated by its age, which may
+/// refer to the end of the delivery, and by a clock that no round has confirmed.
+pub fn list_adjacent_cycles(cycle: u64) -> RangeInclusive<u64> {
+    cycle.saturating_sub(1)..=cycle.saturating_add(1)
+}
+
+/// Returns whether `entry` is outage water that repeats one of `entries`, with the same volume: a grant's delivery in an
+/// adjacent cycle, or a delivery with the whole id in the previous cycle.
+fn is_repetition(entries: &[&Entry], entry: &Entry) -> bool {
+    let Event::Delivered { id, volume } = entry.event else { return false };
+    let is_original = |other: &&Entry| {
+        let has_id = |id| other.event == Event::Delivered { id, volume };
+        (has_id(shorten_id(id)) && list_adjacent_cycles(entry.cycle).contains(&other.cycle))
+            || (has_id(id) && entry.cycle.checked_sub(1) == Some(other.cycle))
+    };
+    entry.is_outage_water() && !is_grant_id(id) && entries.iter().any(is_original)
+}
+
+/// Returns what the verified `reports` of one device state, by cycle. A delivery that several reports hold counts once. So does
+/// one that a client has repeated as outage water to an agent that had forgotten its id, as after a lost disk.
 pub fn summarize_reports<'a>(
     reports: impl IntoIterator<Item = &'a DeliveryReport>,
 ) -> BTreeMap<u64, CycleDelivery> {
@@ -33,19 +53,23 @@ pub fn summarize_reports<'a>(
     // The granted and the delivered volume of each claim.
     let mut claims = BTreeMap::<(u64, ClaimHash), [Option<f64>; 2]>::new();
     let raise_volume = |held: &mut Option<f64>, volume: f64| *held = Some(volume.max(held.unwrap_or(0.0)));
-    let entries = Vec::from_iter(reports.into_iter().flat_map(|report| &report.entries));
+    let mut entries = Vec::from_iter(reports.into_iter().flat_map(|report| &report.entries));
     let redated = BTreeSet::from_iter(entries.iter().filter_map(|entry| match entry.event {
         Event::Redated { id } => Some((id, entry.start_ms)),
         _ => None,
     }));
-    for entry @ &Entry { cycle, event, start_ms, .. } in entries {
+    entries.retain(
+        |entry| !matches!(entry.event, Event::Delivered { id, .. } if redated.contains(&(id, entry.start_ms))),
+    );
+    for entry @ &&Entry { cycle, event, .. } in entries.iter().filter(|entry| !is_repetition(&entries, entry))
+    {
         match event {
             Event::Redated { .. } => {}
-            Event::Delivered { id, .. } if redated.contains(&(id, start_ms)) => {}
             Event::Claimed { id, granted } => {
                 raise_volume(&mut claims.entry((cycle, id)).or_default()[0], granted)
             }
             Event::Delivered { id, volume } => {
+                let id = if is_grant_id(id) { GRANT_ID } else { id };
                 raise_volume(&mut claims.entry((cycle, id)).or_default()[1], volume)
             }
             Event::Unclaimed => cycles.entry(cycle).or_default().is_unclaimed = true,

@@ -4,7 +4,7 @@ use core::convert::Infallible;
 
 use super::accounts::{MAX_ENTRY_COUNT, build_reports};
 use super::packing::{pack_reports, unpack_reports};
-use super::report::GRANT_ID;
+use super::report::{GRANT_ID, shorten_id};
 use super::*;
 use crate::archive::{PartStatus, RETENTION_TIME};
 use crate::crypto::{Digest, Signature, decode_value, encode_value};
@@ -162,6 +162,13 @@ fn the_encoding_of_a_report_is_frozen() {
     assert_eq!(encode_value(&create_format1_report()), expected.concat());
 }
 
+/// Returns [`create_delivery`] of the first cycle, under the claim `id`.
+fn create_delivery_with_id(id: ClaimHash, volume: f64) -> DeliveryReport {
+    let mut report = create_delivery(FIRST_CYCLE, volume);
+    report.entries.last_mut().unwrap().event = Event::Delivered { id: shorten_id(id), volume };
+    report
+}
+
 /// Returns reports with every kind of entry.
 fn create_varied_reports() -> Vec<(NodeId, DeliveryReport)> {
     let strip_report = |report| DeliveryReport { device: [0; 8], boot: [0; 6], ..report };
@@ -169,7 +176,8 @@ fn create_varied_reports() -> Vec<(NodeId, DeliveryReport)> {
     varied.sequences = Sequences { previous: 0, first: 9, last: 1 << 61 };
     varied.entries[3].manifest_version = 100_001;
     (varied.entries[1].start_ms, varied.entries[2].end_ms) = (u64::MAX, 77);
-    let reports = [create_delivery(FIRST_CYCLE, 0.1 + 0.2), varied, create_delivery(FIRST_CYCLE, -0.0)];
+    let [first, last] = [0.1 + 0.2, -0.0].map(|volume| create_delivery_with_id(GRANT_ID, volume));
+    let reports = [first, varied, last];
     [7, 3, 3].map(NodeId).into_iter().zip(reports.map(strip_report)).collect()
 }
 
@@ -187,16 +195,17 @@ fn packed_reports_keep_their_bits_and_their_encoding_is_frozen() {
 }
 
 #[test]
-fn a_delivery_in_a_batch_takes_little_more_than_the_digits_of_its_volume() {
+fn a_delivery_in_a_batch_takes_little_more_than_the_digits_of_its_volume_and_its_short_id() {
     let measure_batch = |convert_volume: fn(f64) -> f64| {
         let create_row = |index: u32| {
-            let report = create_delivery(FIRST_CYCLE, convert_volume(draw_volume(index.into())));
+            let id = Digest::compute("claim id", &index).to_prefix();
+            let report = create_delivery_with_id(id, convert_volume(draw_volume(index.into())));
             (NodeId(1000 + index), report.remove_reported_grants())
         };
         pack_reports(&Vec::from_iter((0..62).map(create_row))).len()
     };
     let lengths = [measure_batch(|volume| libm::round(volume * 1e3) / 1e3), measure_batch(|volume| volume)];
-    assert!(lengths[0] < 62 * 2 + 30 && lengths[1] < 62 * 7 + 30, "{lengths:?}");
+    assert!(lengths[0] < 62 * (2 + 3) + 30 && lengths[1] < 62 * (7 + 3) + 50, "{lengths:?}");
 }
 
 #[test]

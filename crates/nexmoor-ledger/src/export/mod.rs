@@ -87,7 +87,7 @@ pub struct ExportReport {
     /// The recent cycles that count released water although their rounds finished after their ends. The devices' statements of
     /// what they have missed may be on their way.
     pub overrun_cycles: Vec<u64>,
-    /// The delivered volume before the ledger's first cycle, which an export without a start omits.
+    /// The delivered volume before the ledger's first cycle, as far as the export omits it.
     pub earlier_volume: f64,
 }
 
@@ -281,8 +281,12 @@ pub fn export_csv(
     }
     exporter.finish_export()?;
     let mut earlier_volume = 0.0;
-    if let Some(first) = ledger.find_next_cycle(0.0)?.filter(|_| options.interval_s.start <= 0.0) {
+    if let Some(first) = ledger.find_next_cycle(0.0)? {
+        let start_s = options.interval_s.start;
         for cycle in ledger.list_reported_cycles(0..first.cycle)? {
+            if start_s > 0.0 && ledger.compute_cycle_start(cycle)? >= start_s {
+                break;
+            }
             let devices = ledger.read_unrecorded_cycle(cycle)?.into_iter().filter(is_selected);
             earlier_volume += devices.map(|device| device.volumes.delivered).sum::<f64>();
         }

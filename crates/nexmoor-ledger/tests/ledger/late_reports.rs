@@ -66,19 +66,78 @@ fn outage_reports_that_are_repeated_after_their_receipts_are_gone_are_billed_onc
     assert_eq!(sum_volumes(&file).delivered, 35.0);
 }
 
-#[test]
-#[should_panic(expected = "the water is billed twice")]
-fn known_issue_a_claims_report_that_is_repeated_as_outage_water_on_an_empty_disk_is_billed_twice() {
+/// The valve reports 1.5 under the claim "at 20", and loses its disk. At 80 s it reports 1.5 with `claim_id` and `age_s`.
+/// Returns the bill.
+fn bill_report_after_disk_loss(claim_id: &str, age_s: u64) -> f64 {
     let scenario = build_short_scenario(9, 4, 60.0).add_fault(FaultKind::WipeDisk, [VALVE.0], 70.0, 71.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     deliver_water(&mut simulation, VALVE, 20.0, Some(1.5));
     simulation.run_until(80.0);
-    simulation
-        .report_delivery(VALVE, "at 20", 1.5, DeliveryTime::Age(Duration::from_secs(60)))
-        .unwrap()
-        .unwrap();
+    let time = DeliveryTime::Age(Duration::from_secs(age_s));
+    simulation.report_delivery(VALVE, claim_id, 1.5, time).unwrap().unwrap();
     record_interval(&mut simulation, &file, 80.0, 179.0);
-    assert_eq!(sum_volumes(&file).delivered, 1.5, "the water is billed twice");
+    sum_volumes(&file).delivered
+}
+
+/// The second age is that of a delivery which has ended after its cycle.
+#[test]
+fn a_claims_report_that_is_repeated_as_outage_water_on_an_empty_disk_is_billed_once() {
+    assert_eq!([60, 19].map(|age_s| bill_report_after_disk_loss("at 20", age_s)), [1.5; 2]);
+}
+
+#[test]
+fn outage_water_with_the_volume_of_a_claims_report_and_another_id_is_billed_too() {
+    assert_eq!([60, 19].map(|age_s| bill_report_after_disk_loss("outage", age_s)), [3.0; 2]);
+}
+
+/// The neighbor's copy of the first report reaches the ledger after the repetition, which is dated to the next cycle.
+#[test]
+fn a_report_that_arrives_after_its_repetition_lists_the_repetitions_cycle_as_changed() {
+    for has_claim in [true, false] {
+        let (mut simulation, file) =
+            (Simulation::new(&build_short_scenario(9, 6, 60.0), 1).unwrap(), TemporaryLedger::new());
+        simulation.run_until(20.0);
+        if has_claim {
+            simulation.claim_cycle(VALVE, "claim").unwrap().unwrap();
+        }
+        simulation.run_until(60.2);
+        simulation
+            .report_delivery(VALVE, "claim", 1.5, DeliveryTime::Age(Duration::from_secs(1)))
+            .unwrap()
+            .unwrap();
+        assert!(simulation.wait_for_delivery_copy(VALVE, "claim"));
+        let time_s = simulation.get_time_s();
+        simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], time_s, 62.0)).unwrap();
+        simulation.run_until(80.0);
+        simulation.report_delivery(VALVE, "claim", 1.5, NOW).unwrap().unwrap();
+        record_interval(&mut simulation, &file, 80.0, 170.0);
+        let cycles = [0, 1].map(|offset| simulation.get_first_cycle() + offset);
+        assert_eq!(list_billed_fields(&file, "cycle"), [cycles[1].to_string()]);
+        let cursor = file.open_ledger().find_last_report().unwrap();
+        record_interval(&mut simulation, &file, 170.0, 299.0);
+        assert_eq!(list_billed_fields(&file, "cycle"), [cycles[0].to_string()]);
+        let changes = file.open_ledger().list_volume_changes(cursor).unwrap();
+        assert_eq!(Vec::from_iter(changes.devices_by_cycle.into_keys()), cycles);
+    }
+}
+
+/// The first report starts the write that never ends, and the second arrives during it.
+#[test]
+fn a_report_gets_its_copy_although_any_one_neighbor_has_a_full_disk() {
+    let scenario = build_fleet_scenario(3);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let mesh = simulation.get_mesh().clone();
+    let valve = mesh.get_nodes().find(|node| mesh.get_neighbors(*node).len() == 3).unwrap();
+    for neighbor in mesh.get_neighbors(valve) {
+        simulation = Simulation::new(&scenario, 1).unwrap();
+        simulation.disable_device_archive_writes(neighbor.node);
+        for time_s in [60.5, 120.5] {
+            simulation.run_until(time_s);
+            let claim_id = time_s.to_string();
+            simulation.report_delivery(valve, &claim_id, 0.5, NOW).unwrap().unwrap();
+            assert!(simulation.wait_for_delivery_copy(valve, &claim_id), "{:?} at {time_s} s", neighbor.node);
+        }
+    }
 }
 
 /// Device 7 is the only replica of the valve's report. Both are cut off for three hours, and the valve then stays off.

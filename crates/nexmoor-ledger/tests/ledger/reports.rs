@@ -526,9 +526,15 @@ fn a_late_report_is_noted_by_a_new_ledger_and_billed_by_the_previous_one() {
     isolate_valve(&mut simulation, 6300.0);
     deliver_water(&mut simulation, VALVE, 30.0, Some(1.5));
     record_interval(&mut simulation, &file, 6700.0, 6800.0);
-    let options = create_options(Grouping::Cycle, None);
-    let report = export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
-    assert_eq!([report.volumes.delivered, report.earlier_volume], [0.0, 1.5]);
+    let [delivery_s, first_s] =
+        [&previous, &file].map(|file| file.open_ledger().find_next_cycle(0.0).unwrap().unwrap().start_unix_s);
+    for (start_s, expected) in [(0.0, [0.0, 1.5]), (first_s + 600.0, [0.0, 1.5]), (delivery_s, [1.5, 0.0])] {
+        let mut options = create_options(Grouping::Cycle, None);
+        options.interval_s.start = start_s;
+        let report =
+            export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
+        assert_eq!([report.volumes.delivered, report.earlier_volume], expected, "start_s = {start_s}");
+    }
     record_interval(&mut simulation, &previous, 6800.0, 6890.0);
     assert_eq!(list_volumes(&previous, VALVE, 1), [1.5]);
 }
@@ -660,7 +666,9 @@ fn a_confirmed_report_outlasts_its_disk_and_a_power_failure() {
 #[test]
 #[should_panic(expected = "the confirmed report is lost")]
 fn known_issue_a_confirmed_report_of_a_device_without_a_link_is_lost_with_its_disk() {
-    assert_eq!(lose_disk_at_reply(true, false).1, 2.5, "the confirmed report is lost");
+    let (is_replicated, volume) = lose_disk_at_reply(true, false);
+    assert!(!is_replicated, "a device without a link states a second copy");
+    assert_eq!(volume, 2.5, "the confirmed report is lost");
 }
 
 /// The valves stop after the first cycle, so no later copy releases theirs.
@@ -747,6 +755,30 @@ fn an_export_is_incomplete_while_a_present_valves_reports_are_overdue_and_they_a
             bytes.clear()
         }
     });
+}
+
+/// The ledger's last report of the valve has only outage water. No replica lists the later ones.
+#[test]
+fn the_reports_of_a_valve_are_overdue_after_one_without_a_grant() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 16, 60.0), 1).unwrap(), TemporaryLedger::new());
+    deliver_water(&mut simulation, VALVE, 20.0, Some(1.0));
+    simulation.run_until(70.0);
+    simulation.report_delivery(VALVE, "first", 0.5, NOW).unwrap().unwrap();
+    simulation.run_until(119.0);
+    isolate_valve(&mut simulation, 460.0);
+    record_interval(&mut simulation, &file, 119.0, 200.0);
+    assert_eq!(sum_volumes(&file).delivered, 1.5);
+    simulation.report_delivery(VALVE, "second", 2.0, NOW).unwrap().unwrap();
+    let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
+        if key.region == Some(PartKey::REPORT_INDEX_REGION) {
+            bytes.clear()
+        }
+    };
+    let corrupt_holders = (0..9).map(NodeId).collect();
+    SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+        .record_until(&mut file.create_recorder(), 950.0);
+    assert_eq!(sum_volumes(&file).delivered, 3.5);
 }
 
 #[test]

@@ -63,8 +63,8 @@ impl Disk {
         }
     }
 
-    /// Makes `write` durable at once. Each log keeps the bytes that are needed at least. A read returns its cycle and content.
-    pub fn write_archive(&mut self, write: ArchiveWrite) -> Option<(u64, Vec<u8>)> {
+    /// Makes `write` durable at once. Each log keeps the bytes that are needed at least.
+    pub fn write_archive(&mut self, write: ArchiveWrite) {
         let StoredArchive { logs, manifests, old_rounds } = &mut self.archive;
         match write {
             ArchiveWrite::Log(kind, bytes) => {
@@ -84,11 +84,11 @@ impl Disk {
                 *old_rounds =
                     self.old_round_files.iter().map(|(cycle, bytes)| (*cycle, bytes.len())).collect();
             }
-            ArchiveWrite::ReadOldRound(cycle) => {
-                return Some((cycle, self.old_round_files.get(&cycle).cloned().unwrap_or_default()));
-            }
         }
-        None
+    }
+
+    pub fn read_old_round(&self, cycle: u64) -> Vec<u8> {
+        self.old_round_files.get(&cycle).cloned().unwrap_or_default()
     }
 
     /// A write in progress is lost or, half of the time, kept without anyone knowing.

@@ -87,6 +87,28 @@ async fn an_archive_that_fails_or_blocks_delays_no_round() {
     }
 }
 
+/// The file of an old round has the format of the log.
+#[tokio::test]
+async fn an_old_round_is_served_while_the_log_cannot_be_written() {
+    let mesh = plan_mesh();
+    let (mut agent, path) = (mesh.start_agent(0), mesh.get_path("0/data/archive.log"));
+    agent.submit_moisture(0.25).await;
+    let (cycle, _) = wait_for_new_certificates(&agent).await;
+    wait_for_log(&mesh, &wait_for_new_certificates(&agent).await.1).await;
+    agent.kill_process();
+    fs::create_dir_all(mesh.get_path("0/data/archive.rounds")).unwrap();
+    fs::rename(&path, mesh.get_path(&format!("0/data/archive.rounds/{cycle}"))).unwrap();
+    fs::create_dir(&path).unwrap();
+
+    let agent = mesh.start_agent(0);
+    wait_for_new_certificates(&agent).await;
+    let (start, key) = (Instant::now(), PartKey { cycle, region: None });
+    while !matches!(agent.client.poll_archive_part("0", key).await.unwrap(), PartStatus::Complete(_)) {
+        assert!(start.elapsed() < TIMEOUT, "cycle {cycle} is not served");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_former_manifest_outlasts_a_restart_after_skipped_versions() {
     let mesh = TestMesh::new(1);

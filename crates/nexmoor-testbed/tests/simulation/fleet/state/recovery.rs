@@ -240,6 +240,12 @@ fn a_plan_that_retires_a_third_of_the_council_waits_for_the_state() {
         |agent: &mut Agent, now| agent.report_delivery(now, "last", 1.0, DeliveryTime::Claim).map(drop);
     let result = retired.iter().find_map(|node| run.simulation.update_agent(*node, report));
     assert_eq!(result, Some(Err(ReportError::Retired)));
+    let claim = |agent: &mut Agent, now| agent.claim_cycle(now, "next", None).map(drop);
+    let result = retired.iter().find_map(|node| run.simulation.update_agent(*node, claim));
+    assert_eq!(
+        result.and_then(Result::err).map(|error| error.to_string()),
+        Some(ReportError::Retired.to_string())
+    );
     run.run_until(10, 50.0);
     let answers = run.simulation.get_agent(entry).unwrap().get_binding_answers();
     assert_eq!((run.simulation.get_manifest_version(entry), answers[GROUNDWATER].reason), (2, None));
