@@ -58,6 +58,7 @@ A mesh without pinned committees pays nothing. `valley` on Wi-SUN pinned a counc
 | --- | --- | --- |
 | 1,000 devices, seed 12 | 21.0 s, 28.8 s | 16.7 s, 15.6 s |
 | 1,000 devices, seed 1, nothing pinned | 28.6 s, 28.6 s | 16.9 s, 16.9 s |
+| 4,000 devices, seed 1 | 30.2 s, 30.2 s | 18.7 s, 18.7 s |
 
 The search takes 0.1 s at 250 devices, 0.4 to 2 s at 1,000 and 1 to 13 s at 4,000, on a loaded machine. It had not ended after a minute at 40,000, so meshes of over 12,000 are exempt.
 
