@@ -233,6 +233,8 @@ pub(crate) struct Clock {
     disagreement_start: Option<Instant>,
     /// The earliest start of the next poll, and the number of polls since one has corrected the mesh time.
     backoff: (Instant, u32),
+    /// When the latest poll has ended.
+    poll_end: Instant,
     prover: TimeProver,
 }
 
@@ -257,6 +259,8 @@ impl Clock {
         if has_jumped {
             (clock_checks.has_jumped, clock_checks.bound, self.prover) = (true, None, TimeProver::default());
             clock_checks.is_jump_unconfirmed = true;
+            // The earlier polls say nothing about the new time.
+            self.backoff = (self.backoff.0.min(self.poll_end + environment.timing.get_phase_timeout()), 0);
         }
         // Too few neighbors answer to outvote a step of this device's own clock. While they confirm the former mesh time,
         // that holds until a poll has replaced it.
@@ -439,6 +443,7 @@ impl Clock {
         }
         if median_us.is_some() || is_final {
             let interval = timeout * (1 << self.backoff.1);
+            self.poll_end = environment.now;
             self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
             (self.poll, environment.is_clock_poll_requested) = (None, is_imprecise);
             environment.request_pass();

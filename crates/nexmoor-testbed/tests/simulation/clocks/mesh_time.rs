@@ -232,6 +232,23 @@ fn members_with_wrong_clocks_and_a_lying_neighbor_move_no_mesh_time_and_cause_fe
 }
 
 #[test]
+fn the_polls_after_earlier_steps_delay_no_check_of_a_further_step() {
+    let mut scenario = create_grid(5);
+    scenario.deployment.workflow.policy.input_replicas = 0;
+    let mut simulation = start_settled_mesh(&scenario);
+    let nodes = super::list_devices(&simulation);
+    for step_count in 1..=8u32 {
+        simulation.run_until(f64::from(step_count) * PERIOD_S - 5.0);
+        step_clocks(&mut simulation, &nodes, PERIOD_S);
+        simulation.run_for(20.0);
+        assert_mesh_time(&mut simulation, f64::from(step_count) * PERIOD_S);
+        let cycle = simulation.get_first_cycle() + 2 * u64::from(step_count);
+        let answer = &simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0];
+        assert_eq!((answer.binding_cycle, answer.reason), (Some(cycle), None), "step_count: {step_count}");
+    }
+}
+
+#[test]
 fn the_clocks_of_dead_neighbors_do_not_overrule_a_step() {
     let mut simulation = start_settled_mesh(&create_ring(10).add_readings(0, |_| vec![1.0]));
     drop_clock_polls(&mut simulation);
