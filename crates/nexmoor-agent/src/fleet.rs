@@ -575,6 +575,7 @@ impl Fleet {
             node,
             keys,
             stored_state: None,
+            uptime: crate::uptime::read_uptime(),
             seed,
             verifier,
         })

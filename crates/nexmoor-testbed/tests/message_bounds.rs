@@ -56,6 +56,7 @@ fn deliver_bytes(plan: &Plan, bytes: Vec<u8>) -> usize {
         node: RECEIVER,
         keys: plan.device_keys[RECEIVER.to_index()].clone(),
         stored_state: None,
+        uptime: None,
         seed: [1; 32],
         verifier: Arc::new(SoftwareVerifier),
     };

@@ -10,7 +10,7 @@
 
 **Cost.** About 17 bytes in the stored state with a `max_input_age`. Only Linux identifies its boots.
 
-**Test.** `an_input_from_before_any_round_counts_after_a_restart_of_its_agent`, on real agents.
+**Test.** `an_input_from_before_any_round_counts_after_a_restart_of_its_agent`, on real agents. A boot's first record [lacked that age](first_record_lacks_measured_age.md) at first.
 
 ## A restart of the system: not detectable
 

@@ -59,6 +59,19 @@ async fn an_input_from_before_any_round_counts_after_a_restart_of_its_agent() {
 }
 
 #[tokio::test]
+async fn the_first_record_of_a_restarted_agent_states_the_measured_age_of_its_input() {
+    let mesh = TestMesh::with_settings(5, &[("max_input_age", "1h"), ("period", "24h")]);
+    mesh.start_agent(4).store_moisture(0.25);
+    let agents = Vec::from_iter((0..4).map(|index| mesh.start_agent(index)));
+    agents[1].submit_moisture(0.75).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.75, 1);
+    // The round of this boot is no full poll, which would get a second record.
+    let agent = mesh.start_agent(4);
+    let status = agent.wait_for_status(|status| status.answers[0].reason.is_none()).await;
+    assert_settled(&status.answers[0], 0.5, 2);
+}
+
+#[tokio::test]
 async fn a_narrowed_input_needs_an_option_and_is_listed_as_dropped() {
     let mesh = TestMesh::new(3);
     let agents = mesh.install_devices();
