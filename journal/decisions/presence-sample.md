@@ -57,6 +57,7 @@ A threshold at the sample's point estimate would avoid those waits, and was not 
 ## Later
 
 [Three mistakes](../bugs/rounds/earlier_records_count_as_presence.md) in the count of recent records and in the new sample after a returning link were fixed later.
+That count [was then removed](../bugs/rounds/held_records_count_as_presence.md), since a leader can hold a record for minutes.
 
 ## Still open
 

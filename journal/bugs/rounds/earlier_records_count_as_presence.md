@@ -18,4 +18,4 @@ The records of a window count as if they had arrived at its end. A plain age lim
 
 **Cost.** The scheduled round is unchanged, unless its poll starts over a round timeout late. After a restart of the whole mesh with many absent or suspended devices, the first round may need a sample.
 
-**Not changed.** A collecting leader that holds back a stream passes its records on when the full poll starts, and they count as recent then. We have not tried to show a false quorum with that.
+**Not changed.** A collecting leader that holds back a stream passes its records on when the full poll starts, and they count as recent then. A model tester [showed a false quorum](held_records_count_as_presence.md) with that, and that fix has also removed the count of recent records.

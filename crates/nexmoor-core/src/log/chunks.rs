@@ -13,8 +13,8 @@ use crate::manifest::Committee;
 use crate::runtime::Verdict;
 use crate::table::Table;
 use crate::wire::{
-    Certificate, Certified, ChunkId, ChunkSelection, Dependency, Item, PackedShardBatch, Record, RecordChunk,
-    ShardBatch, Signed, Statement, Threshold, pack_records, unpack_records,
+    Certificate, Certified, ChunkId, ChunkSelection, Dependency, Item, NodeSet, PackedShardBatch, Record,
+    RecordChunk, ShardBatch, Signed, Statement, Threshold, pack_records, unpack_records,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -195,9 +195,10 @@ impl ChunkStore {
         table: Option<&Table>,
     ) -> Result<Arc<AttestedChunk>, Verdict> {
         let (mesh, shard) = (&environment.mesh, packed.header.shard);
-        // Its leader alone chooses `waived`, and the storing leader passes the whole batch on to its signers.
+        // Its leader alone chooses `waived` and `delayed`, and the storing leader passes the whole batch on to its signers.
         let is_in_shard = |node: NodeId| mesh.has_node(node) && mesh.is_in_zone(node, shard);
-        if !packed.header.waived.iter().all(|waived| waived.iter().all(is_in_shard)) {
+        let sets = packed.header.waived.iter().chain([&packed.header.delayed]);
+        if !sets.flat_map(NodeSet::iter).all(is_in_shard) {
             return Err(Verdict::Garbled);
         }
         let reference = table

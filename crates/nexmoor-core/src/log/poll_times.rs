@@ -31,6 +31,16 @@ pub(super) fn polls_provisional(mesh: &Mesh) -> bool {
     mesh.get_policy().period >= mesh.get_policy().deadline
 }
 
+/// Returns when a record must have arrived to answer a poll that starts now. The device of an earlier record may have been
+/// cut off since. The records of a window are as recent as its end.
+pub(super) fn compute_earliest_arrival(environment: &Environment) -> Instant {
+    let (position, timeout) = (environment.get_cycle_position(), environment.timing.get_round_timeout());
+    match position.elapsed > position.window + timeout {
+        true => Instant(environment.now.0.saturating_sub(timeout.as_micros() as u64)),
+        false => Instant(0),
+    }
+}
+
 /// Returns the time until `margin` after the end of the window of `cycle`.
 pub(super) fn compute_remaining_time(
     environment: &Environment,

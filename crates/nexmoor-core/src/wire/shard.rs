@@ -35,7 +35,8 @@ pub struct ShardPoll {
     pub reference: Option<ChunkId>,
 }
 
-/// What a collecting leader states about its batch. The signers do not check it, since it affects only when rounds run.
+/// What a collecting leader states about its batch. The signers do not check it, since it affects only when rounds run,
+/// and which devices are polled again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardHeader {
     /// The shard.
@@ -44,6 +45,8 @@ pub struct ShardHeader {
     pub leader: NodeId,
     /// If the batch has closed after the earliest end of a poll: the unheard devices for which that poll does not wait.
     pub waived: Option<NodeSet>,
+    /// The devices whose records in the batch have waited at the leader for too long to answer a poll.
+    pub delayed: NodeSet,
 }
 
 /// Each signer has verified that these devices of its shard have signed these records. That holds in every round.

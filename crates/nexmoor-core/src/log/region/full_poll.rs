@@ -12,8 +12,8 @@ use super::triggers::has_window_reading;
 use crate::aggregator::Gather;
 use crate::environment::Environment;
 use crate::log::poll_times::{
-    MIN_DEGRADED_COUNT, awaits_late_sources, compute_early_lead, compute_lead, compute_remaining_time,
-    get_grace_limit, is_degraded, polls_provisional,
+    MIN_DEGRADED_COUNT, awaits_late_sources, compute_earliest_arrival, compute_early_lead, compute_lead,
+    compute_remaining_time, get_grace_limit, is_degraded, polls_provisional,
 };
 use crate::log::rank::{find_ended_cycle, is_current_full_poll};
 use crate::log::references::Reference;
@@ -127,15 +127,9 @@ impl FullPoll {
             Some(current) if !is_outdated(&current) => return Some(current),
             replaced => replaced.filter(|replaced| !replaced.is_closed()),
         };
-        // The records of a window are as recent as its end.
-        let (position, timeout) = (environment.get_cycle_position(), environment.timing.get_round_timeout());
-        let earliest_arrival = match position.elapsed > position.window + timeout {
-            true => Instant(now.0.saturating_sub(timeout.as_micros() as u64)),
-            false => Instant(0),
-        };
         // Under a period that is shorter than a full poll, none would end if each started without records.
         let (first_cycle, earliest_arrival) = (open.as_ref().filter(|_| !polls_provisional(mesh)))
-            .map_or((context.get_cycle(), earliest_arrival), |open| {
+            .map_or((context.get_cycle(), compute_earliest_arrival(environment)), |open| {
                 (open.first_cycle, open.earliest_arrival)
             });
         may_start.then(|| Self {

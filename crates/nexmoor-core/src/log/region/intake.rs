@@ -43,6 +43,8 @@ pub(super) struct Intake {
     receipts: Receipts,
     /// When each device's latest record has arrived, and in which cycle it was signed.
     arrivals: BTreeMap<NodeId, (Instant, u64)>,
+    /// When each device's latest record has arrived that no collecting leader has delayed.
+    presence_times: BTreeMap<NodeId, Instant>,
     /// When the latest device was first heard, or first sent a record that is not provisional.
     pub last_arrival: Instant,
     /// When `arrivals` was last checked for expired records.
@@ -212,6 +214,10 @@ impl Intake {
         if needs_reply {
             self.receipts.add_receipt(record);
         }
+        if !matches!(record, VerifiedRecord::Attested(chunk, _) if chunk.batch.header.delayed.contains(record.node))
+        {
+            self.presence_times.insert(record.node, now);
+        }
         self.arrivals
             .insert(record.node, (now, self.find_signing_cycle(context, record, is_polled && !is_relayed)));
         Admission {
@@ -258,8 +264,9 @@ impl Intake {
         let cycle = context.get_cycle();
         let (first_cycle, earliest_arrival) =
             poll.map_or((cycle, Instant(0)), |poll| (poll.first_cycle.min(cycle), poll.earliest_arrival));
-        let (arrival, signing_cycle) = self.arrivals.get(&node)?;
-        ((first_cycle..=cycle).contains(signing_cycle) && *arrival >= earliest_arrival).then_some(record)
+        let (_, signing_cycle) = self.arrivals.get(&node)?;
+        let is_recent = self.presence_times.get(&node).copied().unwrap_or(Instant(0)) >= earliest_arrival;
+        ((first_cycle..=cycle).contains(signing_cycle) && is_recent).then_some(record)
     }
 
     /// Returns whether the latest record of `node` is of an earlier cycle, and the window has ended. It is then not passed on,

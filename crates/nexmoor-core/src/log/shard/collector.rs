@@ -46,6 +46,8 @@ pub(super) struct Context<'a> {
     pub window_start: Option<Instant>,
     pub cycle_start: Instant,
     pub signing_period: SigningPeriod,
+    /// See [`compute_earliest_arrival`](crate::log::poll_times::compute_earliest_arrival).
+    pub earliest_arrival: Instant,
     /// Without replicas, only a record that names the poll's round answers it.
     pub has_replicas: bool,
     /// See [`is_degraded`](crate::log::is_degraded).
@@ -116,6 +118,8 @@ pub(super) struct Poll {
     pub round: Round,
     pub cycle: Option<u64>,
     pub times: PollTimes,
+    /// [`Context::earliest_arrival`] at its start.
+    earliest_arrival: Instant,
     /// When the awaited devices are polled again.
     repetition_time: Instant,
     /// The devices that have not answered it, whether it waits for them or not.
@@ -162,6 +166,8 @@ pub(super) struct ShardCollector {
     pending: PendingRecords,
     /// The devices whose latest record was dropped with a stream, and when. A storing member can hold only an earlier one.
     dropped: BTreeMap<NodeId, Instant>,
+    /// When each device's latest record has arrived.
+    arrivals: BTreeMap<NodeId, Instant>,
     passed: BTreeMap<NodeId, Passed>,
     predicted: Prediction,
     receipts: Receipts,
@@ -189,6 +195,7 @@ impl ShardCollector {
             poll: None,
             pending: PendingRecords::default(),
             dropped: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
             passed,
             predicted,
             receipts,
@@ -243,6 +250,11 @@ impl ShardCollector {
             .collect()
     }
 
+    /// Returns whether the latest record of `node` has arrived before `earliest_arrival`, as one of a held stream may have.
+    fn is_delayed(&self, node: NodeId, earliest_arrival: Instant) -> bool {
+        self.arrivals.get(&node).is_some_and(|time| *time < earliest_arrival)
+    }
+
     fn insert_record(&mut self, context: &Context<'_>, signed: &Arc<Signed<Record>>, urgency: Urgency) {
         if self.pool.insert_record(&VerifiedRecord::Signed(signed.clone()), false) {
             self.unsent_since.get_or_insert(context.now);
@@ -260,6 +272,7 @@ impl ShardCollector {
         needs_reply: bool,
     ) -> bool {
         let (record, version) = (&signed.content, signed.content.record_version);
+        self.arrivals.insert(record.node, context.now);
         let (held, is_reading) = (self.find_record(record.node), (context.is_window_reading)(record));
         let is_new_reading = is_reading && held.is_none_or(|held| held.input != record.input);
         // The storing site waits for the successor of a provisional record, even if the poll had heard an earlier final one.
@@ -395,13 +408,14 @@ impl ShardCollector {
                 && passed.first_time > context.shown_round.1.max(context.times.window_end)
                 && context.now < passed.first_time + context.redelivery_interval
         };
-        let mut unheard = BTreeSet::new();
+        let (mut unheard, earliest_arrival) = (BTreeSet::new(), context.earliest_arrival);
         self.dropped.retain(|_, time| context.window_start.is_some_and(|start| *time >= start));
         let is_lacking = |node: &NodeId| !held.contains(*node) || self.dropped.contains_key(node);
         for node in Vec::from_iter(context.nodes.iter().copied().filter(is_lacking)) {
             let passed = (self.passed.get(&node))
                 .filter(|passed| passed.poll == Some((*round, *cycle)) || is_undecided(passed));
             match (self.pool.find_record(node), passed.map(|passed| passed.signed.clone())) {
+                _ if self.is_delayed(node, earliest_arrival) => _ = unheard.insert(node),
                 (Some(record), _) if answers(record) => {}
                 (None, Some(signed)) if answers(&signed.content) && on_way.contains(&node) => {}
                 (None, Some(signed)) if answers(&signed.content) => {
@@ -434,6 +448,7 @@ impl ShardCollector {
             round: *round,
             cycle: *cycle,
             times,
+            earliest_arrival,
             repetition_time,
             unheard,
             reference,
@@ -641,7 +656,11 @@ impl ShardCollector {
             poll.unheard.iter().copied().filter(|node| !is_awaited(node)).collect()
         });
         let reference = self.get_open_poll().map(|poll| poll.reference.clone()).unwrap_or_default();
-        let header = ShardHeader { shard: self.shard, leader: context.node, waived };
+        let earliest_arrival =
+            self.get_open_poll().map_or(context.earliest_arrival, |poll| poll.earliest_arrival);
+        let nodes = self.pool.list_records().map(|record| record.node);
+        let delayed = nodes.filter(|node| self.is_delayed(*node, earliest_arrival)).collect();
+        let header = ShardHeader { shard: self.shard, leader: context.node, waived, delayed };
         let batch = ShardBatch { header, records: self.pool.list_records().cloned().collect() };
         let (chunks, selection) = self.pool.select_chunks();
         // The storing member asks again only for the devices that it has not heard.

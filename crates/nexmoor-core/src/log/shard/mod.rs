@@ -13,7 +13,9 @@ use self::collector::{Action, Context, Draft, ShardCollector, Unconfirmed};
 use self::pending::BatchTimes;
 use super::chunks::{AttestedChunk, ChunkStore, verify_record};
 use super::find_expired_cycle;
-use super::poll_times::{PollTimes, compute_early_lead, get_shard_grace, is_degraded, polls_provisional};
+use super::poll_times::{
+    PollTimes, compute_earliest_arrival, compute_early_lead, get_shard_grace, is_degraded, polls_provisional,
+};
 use super::rank::find_ended_cycle;
 use super::references::{Reference, count_input_fields};
 use super::region::has_window_reading;
@@ -124,6 +126,7 @@ impl ShardMember {
             window_start: position.is_in_window.then(|| environment.get_cycle_start()),
             cycle_start: environment.get_cycle_start(),
             signing_period: SigningPeriod::new(environment),
+            earliest_arrival: compute_earliest_arrival(environment),
             has_replicas: mesh.get_policy().input_replicas > 0,
             is_degraded: self.is_degraded,
             polls_provisional: polls_provisional(mesh),

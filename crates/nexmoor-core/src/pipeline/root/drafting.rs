@@ -301,7 +301,7 @@ impl Drafter {
         (!binds_wrong_cycle(runtime, &proposal)
             && self.poll_late_devices(runtime, &proposal, context.ranked_since)
             && (!context.must_keep_snapshot || proposal.snapshot == runtime.get_latest_proposal().snapshot)
-            && self.presence.poll_quorum(runtime, &proposal, &contents))
+            && self.presence.poll_quorum(runtime, &proposal))
         .then_some(())?;
         for held in selected.iter().flatten() {
             let leaders = site_leaders.entry(held.summary.region).or_default();

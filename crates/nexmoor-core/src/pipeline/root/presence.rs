@@ -12,7 +12,7 @@ use crate::environment::Environment;
 use crate::rpc::ProbeTarget;
 use crate::runtime::Runtime;
 use crate::transport::Audience;
-use crate::wire::{Proposal, RoundHeader, Summary};
+use crate::wire::{Proposal, RoundHeader};
 
 /// The devices in a sample, which are twice as many unless a tenth of these may stay silent. A sample of all present devices is exact.
 const SAMPLE_SIZE: usize = 40;
@@ -104,30 +104,15 @@ impl PresenceCheck {
         self.needs_full_poll
     }
 
-    /// Returns whether the presence in `proposal`, which is built from `summaries`, is recent enough for its endorsement.
-    pub fn poll_quorum(
-        &mut self,
-        runtime: &mut Runtime,
-        proposal: &Proposal,
-        summaries: &[Option<&Summary>],
-    ) -> bool {
-        let (mesh, time_s) = (&runtime.environment.mesh, runtime.environment.get_mesh_time().as_secs());
+    /// Returns whether the presence in `proposal` is recent enough for its endorsement. The round's own records do not show
+    /// that, since a leader may have held them since before a cut.
+    pub fn poll_quorum(&mut self, runtime: &mut Runtime, proposal: &Proposal) -> bool {
+        let time_s = runtime.environment.get_mesh_time().as_secs();
         let is_recent = |other_s: u64| time_s.abs_diff(other_s) <= get_validity_s(&runtime.environment);
-        // After a restart of the whole mesh, the round's own records show the quorum.
-        let recent = summaries.iter().flatten().filter(|summary| {
-            summary.round == proposal.round
-                && summary.batch.is_some_and(|batch| is_recent(batch.closed_ms / 1000))
-        });
-        let record_count: usize = recent.map(|summary| summary.record_count as usize).sum();
-        // The record of a device that has returned needs no round, so it may have waited at its leader since before a cut.
-        let previous = runtime.get_latest_proposal().get_header();
-        let record_count =
-            record_count.saturating_sub(previous.map_or(0, |header| header.membership.absent.get_count()));
         let Some(header) = proposal.get_header().filter(|header| header.has_result()) else { return true };
         let needs_check = proposal.has_new_snapshot()
             && proposal.full_poll_round != proposal.round
-            && !is_recent(self.verified_s)
-            && !has_quorum(mesh, mesh.get_node_count().saturating_sub(record_count));
+            && !is_recent(self.verified_s);
         if !needs_check {
             return true;
         }

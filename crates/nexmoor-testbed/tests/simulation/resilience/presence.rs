@@ -3,6 +3,7 @@
 use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{MEAN, assert_total, create_scenario, get_answer, list_ring_links, start_settled_mesh};
@@ -14,9 +15,18 @@ const RING_SIZE: u32 = 20;
 
 /// Returns a ring with leaves, and the leaves that are in no committee.
 fn start_mesh(node_count: u32) -> (Simulation, Vec<NodeId>) {
+    start_scenario(&create_ring_with_leaves(node_count))
+}
+
+fn create_ring_with_leaves(node_count: u32) -> Scenario {
     let links =
         list_ring_links(RING_SIZE).chain((RING_SIZE..node_count).map(|leaf| (leaf % RING_SIZE, leaf)));
-    let simulation = start_settled_mesh(&create_scenario(node_count, links));
+    create_scenario(node_count, links)
+}
+
+fn start_scenario(scenario: &Scenario) -> (Simulation, Vec<NodeId>) {
+    let simulation = start_settled_mesh(scenario);
+    let node_count = simulation.get_mesh().get_node_count() as u32;
     let configuration = simulation.get_mesh().get_first_configuration();
     let is_member =
         |node: &NodeId| configuration.list_committees().any(|committee| committee.contains(*node));
@@ -98,6 +108,45 @@ fn a_record_from_before_a_cut_counts_toward_no_quorum() {
         );
         assert_eq!(get_answer(&simulation, 0, MEAN).missing, leaves[..20]);
     }
+}
+
+/// Submits a new input at each of `nodes` in turn, 0.15 s apart, so that no round starts by itself.
+fn stream_inputs(simulation: &mut Simulation, nodes: impl Iterator<Item = u32>) {
+    for node in nodes {
+        simulation.submit_input(NodeId(node), &[1.0 + simulation.get_time_s() * 1e-3]).unwrap();
+        simulation.run_for(0.15);
+    }
+}
+
+/// Every device has an input that waits for the end of a stream when the leaves are cut off. Device 17 calls for a round
+/// 45 s later, which must lack them.
+fn assert_held_records_are_no_quorum(scenario: &Scenario, is_fresh: bool) {
+    let (mut simulation, leaves) = start_scenario(scenario);
+    assert!(3 * leaves.len() > 40);
+    simulation.run_for(SETTLE_S);
+    stream_inputs(&mut simulation, (0..15).cycle().take(60).chain(15..40).chain(0..15));
+    isolate_nodes(&mut simulation, &leaves, 1000.0);
+    stream_inputs(&mut simulation, (0..15).cycle().take(300));
+    let round = get_answer(&simulation, 17, MEAN).round;
+    simulation.update_agent(NodeId(17), |agent, now| match is_fresh {
+        true => _ = agent.request_fresh_round(now),
+        false => agent.request_round(now),
+    });
+    assert!(simulation.wait_until(2.0 * SETTLE_S, |mesh| get_answer(mesh, 17, MEAN).round > round));
+    let answer = get_answer(&simulation, 17, MEAN);
+    assert_eq!((answer.reason, &answer.missing), (Some(Reason::MissingDevices), &leaves));
+}
+
+#[test]
+fn the_records_that_a_storing_leader_has_held_since_before_a_cut_replace_no_sample() {
+    assert_held_records_are_no_quorum(&create_ring_with_leaves(40), false);
+}
+
+#[test]
+fn the_records_that_a_collecting_leader_has_held_since_before_a_cut_answer_no_poll() {
+    let mut scenario = create_ring_with_leaves(40);
+    scenario.deployment.workflow.policy.shard_size = 20;
+    assert_held_records_are_no_quorum(&scenario, true);
 }
 
 #[test]

@@ -215,7 +215,7 @@ fn only_three_members_of_its_own_collecting_site_can_forge_a_record_of_a_shard()
         let (mesh, (shard, members)) = (simulation.get_mesh().clone(), select_shard(&simulation));
         let (nodes, sites) = (mesh.get_zone_nodes(shard), &mesh.get_first_configuration().collecting_sites);
         let victim = *nodes.iter().find(|node| !members.contains(node)).unwrap();
-        let header = ShardHeader { shard, leader: members[0], waived: None };
+        let header = ShardHeader { shard, leader: members[0], waived: None, delayed: Default::default() };
         let batch = ShardBatch { header, records: vec![forge_record(&mut simulation, victim)] };
         let signers = &sites.iter().find(|(other, _)| (**other == shard) == is_own_site).unwrap().1.members;
         let total = measure_forged_total(&mut simulation, shard, batch, &signers[..signer_count], shard);
@@ -239,7 +239,8 @@ fn a_corrupt_collecting_site_cannot_forge_a_record_of_another_shard_of_its_regio
         let victim_shard = mesh.get_node_shard(victim);
         let (named_zone, packed_zone) =
             [(shard, victim_shard), (victim_shard, victim_shard), (region, region)][zone_index];
-        let header = ShardHeader { shard: named_zone, leader: members[0], waived: None };
+        let header =
+            ShardHeader { shard: named_zone, leader: members[0], waived: None, delayed: Default::default() };
         let batch = ShardBatch { header, records: vec![forge_record(&mut simulation, victim)] };
         let total = measure_forged_total(&mut simulation, shard, batch, &members, packed_zone);
         assert_eq!(total, Some(96.0), "the batch names {named_zone:?}");
@@ -252,7 +253,10 @@ fn no_storing_member_passes_on_a_batch_that_waives_devices_outside_its_shard() {
     let mut simulation = start_settled_mesh(&create_shards());
     let (shard, members) = select_shard(&simulation);
     let waived = Some((0..2000).map(|index| NodeId(2 * index)).collect());
-    let batch = ShardBatch { header: ShardHeader { shard, leader: members[0], waived }, records: Vec::new() };
+    let batch = ShardBatch {
+        header: ShardHeader { shard, leader: members[0], waived, delayed: Default::default() },
+        records: Vec::new(),
+    };
     let padded = Arc::new(PackedShardBatch {
         header: batch.header.clone(),
         reference: None,

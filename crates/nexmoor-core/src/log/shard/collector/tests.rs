@@ -76,6 +76,7 @@ impl Fixture {
             receipt_interval: Duration::from_secs(2),
             admission_time: Instant(0),
             cycle_start: self.window_start,
+            earliest_arrival: Instant(0),
             signing_period: SigningPeriod { cycle: 0, times_s: 0..=time_s },
             shown_round: match time_s {
                 ..90 => (Some(Round(7)), Instant(0)),
