@@ -72,6 +72,7 @@ impl BatchClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::{Input, Reading};
 
     const CLOCK: BatchClock =
         BatchClock { time_s: 9000, tolerance_s: 10, max_delay_s: 30, first_valid_round: Round(5) };
@@ -89,6 +90,19 @@ mod tests {
             let age = InputAge::Measured { age_s: 100, step_s, is_time_checked };
             assert_eq!(CLOCK.compute_date_s(submitted_s, Some(age)), expected_s, "{case}");
         }
+    }
+
+    #[test]
+    fn a_record_with_an_unchecked_clock_is_datable_only_if_it_is_timely() {
+        let can_date = |(submitted_s, is_time_checked)| {
+            CLOCK.can_date_record(&Record {
+                input: Some(Input { id: Default::default(), reading: Reading::new(None, submitted_s) }),
+                input_age: Some(InputAge::Measured { age_s: 100, step_s: 0, is_time_checked }),
+                ..Record::default()
+            })
+        };
+        let cases = [(95, false), (8869, false), (8870, false), (8910, false), (8911, false), (95, true)];
+        assert_eq!(cases.map(can_date), [false, false, true, true, false, true]);
     }
 
     #[test]
