@@ -4,6 +4,6 @@ A model tester let a cycle defer its pumping, and corrected the valid range in a
 
 **Cause.** The deferred term of an appended row had its device's name and its position as its key. A plan reassigns the rows, and the migration drops each key without a successor.
 
-**Fix.** From numerics version 3 on, the key is the well's own row, where the term has the same effect. The migration sums the terms of one row. It translates the former keys by position, as before.
+**Fix.** From numerics version 3 on, the key is the well's own row, where the term has the same effect. The migration sums the terms of one row. [The former keys](upgrade_drops_deferred_pumping.md) are translated.
 
-**Test.** `fleet::state::recovery::a_plan_that_moves_rows_keeps_their_deferred_pumping`. The translation of former keys has no test with a term other than 0.
+**Test.** `fleet::state::recovery::a_plan_that_moves_rows_keeps_their_deferred_pumping`.

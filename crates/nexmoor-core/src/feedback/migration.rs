@@ -6,7 +6,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use super::initial::create_series;
-use super::{RegionState, Series};
+use super::{Elements, RegionState, Series};
 use crate::environment::Environment;
 use crate::manifest::StateHistory;
 use crate::wire::StateStatus;
@@ -34,11 +34,13 @@ fn move_elements(
 ) -> bool {
     let (mesh, stage) = (&*environment.mesh, environment.stages[stage_index].get_state());
     let is_summed = |key: u64| stage.is_some_and(|stage| stage.is_summed(key));
-    let former_keys = BTreeMap::from_iter(stage.into_iter().flat_map(|stage| stage.list_former_keys(mesh)));
+    let convert_keys = |mut elements: Elements| {
+        stage.inspect(|stage| stage.convert_former_keys(mesh, &mut elements));
+        elements
+    };
     let mut values = BTreeMap::<u64, f64>::new();
-    for (key, value) in earlier.iter().flat_map(|series| &series.devices).flatten() {
-        let key = *former_keys.get(key).unwrap_or(key);
-        let sum = values.get(&key).filter(|_| is_summed(key)).map_or(*value, |sum| sum + value);
+    for (key, value) in earlier.iter().flat_map(|series| &series.devices).cloned().flat_map(convert_keys) {
+        let sum = values.get(&key).filter(|_| is_summed(key)).map_or(value, |sum| sum + value);
         values.insert(key, sum);
     }
     // The first element of the mesh with a key takes the whole sum.

@@ -133,10 +133,9 @@ pub trait Stateful: Send + Sync {
         false
     }
 
-    /// Returns each key of an earlier `numerics_version` that has changed, with its present one.
-    fn list_former_keys(&self, _mesh: &Mesh) -> Vec<(u64, u64)> {
-        Vec::new()
-    }
+    /// Replaces each key of an earlier `numerics_version` in `elements` by its present one. They are the keys and values of
+    /// one device under an earlier manifest, which `mesh` may have retired.
+    fn convert_former_keys(&self, _mesh: &Mesh, _elements: &mut [(u64, f64)]) {}
 
     /// Returns the indexes of the stages that [`Self::compute_elements`] passes to [`FinishedDevice::evaluate_stage`].
     fn list_evaluated_stages(&self) -> Vec<usize> {

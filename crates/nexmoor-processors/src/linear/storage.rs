@@ -205,6 +205,25 @@ pub(super) fn attach_elements(answers: Payload, elements: Vec<f64>) -> Payload {
     if elements.is_empty() { answers } else { Payload { reals: elements, bytes: encode_value(&answers) } }
 }
 
+/// Gives each deferred term in one device's `elements` whose key is by position the key of its well's row.
+///
+/// The earlier manifest is unknown, so the order tells that row. The values of the copy rows follow those of the original
+/// rows, and have the keys of the wells' rows. A copy row's term is 0, and that of its transfer row, if any, comes next.
+fn convert_position_keys(elements: &mut [(u64, f64)]) {
+    let keys = elements.iter().map(|(key, _)| *key);
+    let original_count = keys.clone().filter(|key| (DEFERRED_KEY..EXCESS_KEY).contains(key)).count();
+    let mut well_rows =
+        Vec::from_iter(keys.filter(|key| *key < DEFERRED_KEY).skip(original_count)).into_iter();
+    let mut well_row = None;
+    for (key, term) in elements.iter_mut().filter(|(key, _)| *key > UNUSED_KEY) {
+        if *term == 0.0 {
+            well_row = well_rows.next();
+        } else if let Some(row) = well_row {
+            *key = row | DEFERRED_KEY;
+        }
+    }
+}
+
 impl System {
     /// Returns the constant of `row` plus its storage term at the initial values. Iterations start from the solution for that.
     pub fn get_initial_constant(&self, row: u32) -> f64 {
@@ -219,10 +238,11 @@ impl System {
         self.get_device_rows(node).iter().copied().filter(|row| self.is_solution_row(*row))
     }
 
-    /// Returns the key of the deferred term of each row of `node`. With `is_by_row`, a transfer row has that of its well's row,
+    /// Returns the key of the deferred term of each row of `node`. A transfer row has that of its well's row,
     /// where the term has the same effect. Before `numerics_version` 3, it has one by its position, which a plan may change.
-    fn list_deferred_keys(&self, mesh: &Mesh, node: NodeId, is_by_row: bool) -> impl Iterator<Item = u64> {
+    fn list_deferred_keys(&self, mesh: &Mesh, node: NodeId) -> impl Iterator<Item = u64> {
         let name = mesh.get_manifest().devices[node.to_index()].name.as_str();
+        let is_by_row = mesh.get_policy().has_timed_state();
         self.get_device_rows(node).iter().enumerate().map(move |(index, row)| match *row {
             row if row < self.get_original_row_count() => u64::from(row) | DEFERRED_KEY,
             _ if !is_by_row => Digest::compute("appended row", &(name, index)).to_short(),
@@ -320,7 +340,7 @@ impl Stateful for System {
         let find_initial = |row: u32| self.storage.as_ref()?.initial.get(row as usize).copied();
         let values =
             rows.map(|row| StateElement { key: row.into(), initial: find_initial(row).unwrap_or(0.0) });
-        let deferred = self.list_deferred_keys(mesh, node, mesh.get_policy().has_timed_state());
+        let deferred = self.list_deferred_keys(mesh, node);
         let excesses = self.list_excess_rows(node).map(|row| u64::from(row) | EXCESS_KEY);
         values.chain(deferred.chain(excesses).map(|key| StateElement { key, initial: 0.0 })).collect()
     }
@@ -333,11 +353,10 @@ impl Stateful for System {
         key >= DEFERRED_KEY
     }
 
-    fn list_former_keys(&self, mesh: &Mesh) -> Vec<(u64, u64)> {
-        let keys = mesh.get_nodes().filter(|_| mesh.get_policy().has_timed_state()).flat_map(|node| {
-            self.list_deferred_keys(mesh, node, false).zip(self.list_deferred_keys(mesh, node, true))
-        });
-        keys.filter(|(former, present)| former != present && *present != UNUSED_KEY).collect()
+    fn convert_former_keys(&self, mesh: &Mesh, elements: &mut [(u64, f64)]) {
+        if mesh.get_policy().has_timed_state() {
+            convert_position_keys(elements);
+        }
     }
 
     fn count_changing_elements(&self, _: &Mesh, node: NodeId) -> usize {
@@ -399,5 +418,22 @@ impl Stateful for System {
     fn abridge_cell_result(&self, cell_result: &Payload) -> Payload {
         let answers = Some(cell_result).filter(|result| !result.reals.is_empty());
         answers.and_then(|result| decode_value(&result.bytes)).unwrap_or_else(|| cell_result.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The device holds row 9, reads row 2, and pumps at rows 4 and 9.
+    #[test]
+    fn a_term_by_position_gets_the_row_of_its_well_after_a_well_without_a_share() {
+        let values = [9, 2, 4, 9].map(|row| (row, 20.0));
+        let appended = (u64::MAX - 5..u64::MAX).zip([0.0, 0.0, -1.5, 0.0, -0.5]);
+        let mut elements =
+            Vec::from_iter(values.into_iter().chain([(9 | DEFERRED_KEY, 0.0)]).chain(appended));
+        convert_position_keys(&mut elements);
+        elements.retain(|(_, value)| *value < 0.0);
+        assert_eq!(elements, [(4 | DEFERRED_KEY, -1.5), (9 | DEFERRED_KEY, -0.5)]);
     }
 }

@@ -7,6 +7,7 @@ mod previous_values;
 mod random_faults;
 mod recovery;
 mod sensors;
+mod unfinished_rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
