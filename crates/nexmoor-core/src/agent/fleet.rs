@@ -132,7 +132,9 @@ impl Agent {
                 !agent.slots.neighbors.iter().any(|node| agent.is_neighbor_responsive(*node))
                     || (!agent.is_log_running(now)
                         && next.as_ref().is_some_and(|next| has_new_neighbor(mesh, next, agent.get_node())));
-            if is_submitted && needs_new_links {
+            if agent.protocol.runtime.store.get_state().find_later_version() >= Some(header.version) {
+                agent.distribution.skip_activation_delay();
+            } else if is_submitted && needs_new_links {
                 agent.distribution.cancel_state_handover();
             } else if has_handover && !is_abandoned && has_log_begun {
                 agent.distribution.set_state_handover(match is_resumed {

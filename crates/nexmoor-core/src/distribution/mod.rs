@@ -123,6 +123,8 @@ struct Update {
     handover: Option<StateHandover>,
     /// The manifest's policy, once that is stored, if it continues the cycle numbers across a change of schedule.
     policy: Option<Policy>,
+    /// Whether this device has run the manifest before a restart, so that it takes no part in the running one.
+    has_run: bool,
     postponement: Postponement,
     phase: Phase,
 }
@@ -200,11 +202,18 @@ impl Distribution {
     }
 
     pub fn get_status(&self) -> Option<UpdateStatus> {
-        let Update { header: ManifestHeader { version, chunk_count, .. }, phase, postponement, .. } =
-            self.update.as_ref()?;
+        let Update {
+            header: ManifestHeader { version, chunk_count, .. },
+            phase,
+            postponement,
+            has_run,
+            first_seen,
+            ..
+        } = self.update.as_ref()?;
         let (held_chunk_count, activation_time) = match phase {
             Phase::Downloading(download) => (download.prefix_length, None),
             Phase::Complete { .. } => (*chunk_count, None),
+            Phase::Stored { .. } if *has_run => (*chunk_count, Some(*first_seen)),
             // Once a device has switched with the saved state, no further round may bind a cycle.
             Phase::Stored { activation_time, .. } if self.saved_state_version >= *version => {
                 (*chunk_count, Some(*activation_time))
@@ -334,6 +343,11 @@ impl Distribution {
         })
     }
 
+    /// Sets [`Update::has_run`], which makes the switch due at once.
+    pub fn skip_activation_delay(&mut self) {
+        self.update.iter_mut().for_each(|update| update.has_run = true);
+    }
+
     /// Makes the activation delay suffice for the switch.
     pub fn cancel_state_handover(&mut self) {
         self.update.iter_mut().for_each(|update| update.handover = None);
@@ -360,6 +374,7 @@ impl Distribution {
             abandons_council,
             handover: None,
             policy: None,
+            has_run: false,
             postponement: Postponement::new(now, &self.timing),
             phase,
         });

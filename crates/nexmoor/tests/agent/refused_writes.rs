@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
+use nexmoor::agent::types::StatusReport;
+
 use crate::harness::{TestMesh, assert_settled, has_problem};
 
 const INPUT: &str = r#"{"moisture": 0.5}"#;
@@ -55,4 +57,30 @@ async fn an_agent_that_cannot_store_a_manifest_runs_it_and_stores_it_later() {
     agents[3].wait_for_status(|status| !has_problem(status, "manifest_not_stored")).await;
     assert!(mesh.get_path("device3/data/manifest.bin").exists());
     mesh.run_checked(&update, 0, "runs manifest version 2");
+}
+
+/// Only device 0 has the manifest after the restart, so no other device sees two neighbors that have switched.
+#[tokio::test]
+async fn agents_that_have_run_an_unstored_manifest_return_to_it_without_the_activation_delay() {
+    let mesh = TestMesh::new(4);
+    let mut agents = mesh.install_devices();
+    agents[3].submit_moisture(0.25).await;
+    (1..4).for_each(|index| {
+        fs::create_dir(mesh.get_path(&format!("device{index}/data/manifest.new"))).unwrap()
+    });
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    for agent in &agents {
+        agent.submit_moisture(0.5).await;
+    }
+    agents.iter_mut().for_each(|agent| agent.kill_process());
+    let agents = [1, 2, 3, 0].map(|index| mesh.start_device(&format!("device{index}")));
+    let is_delayed = |status: &StatusReport| {
+        status.update.as_ref().is_some_and(|update| update.activation_in_s > Some(0.0))
+    };
+    for agent in &agents {
+        let status = agent.wait_for_status(|status| status.manifest_version == 2 || is_delayed(status)).await;
+        assert_eq!(status.manifest_version, 2, "{:?}", status.update);
+    }
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.5, 4);
 }
