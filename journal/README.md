@@ -32,7 +32,7 @@ The [manual](../README.md#documentation) describes the present.
 | How does the mesh recover from an outage? | [recovery](decisions/recovery.md) |
 | Why does a recovery take one round? | [recovery-rounds](decisions/recovery-rounds.md) |
 | Which input wins after a disk is replaced? | [stored-inputs](decisions/stored-inputs.md) |
-| How is a new disk told from a lost one? | [first-start](decisions/first-start.md), [late-members](decisions/late-members.md) |
+| How is a new disk told from a lost one? | [first-start](decisions/first-start.md), [late-members](decisions/late-members.md), [pinned-committees](decisions/pinned-committees.md) |
 | How does a new manifest take effect? | [fleet-changes](decisions/fleet-changes.md) |
 | How are cycles numbered across a change of period? | [cycle-numbers](decisions/cycle-numbers.md) |
 | How is a sum computed over the whole mesh? | [mesh-wide-sums](decisions/mesh-wide-sums.md) |
@@ -47,7 +47,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is a plan judged against the running manifest? | [plan-descent](decisions/plan-descent.md), [operator-histories](decisions/operator-histories.md) |
 | Which changes need an epoch? | [epoch-by-refusal](decisions/epoch-by-refusal.md) |
 | How is a format changed? | [format-versions](decisions/format-versions.md) |
-| What sustains a collapse under lasting faults? | [repair-traffic](decisions/repair-traffic.md), [link-state](decisions/link-state.md), [record-traffic](decisions/record-traffic.md) |
+| What sustains a collapse under lasting faults? | [repair-traffic](decisions/repair-traffic.md), [link-state](decisions/link-state.md), [record-traffic](decisions/record-traffic.md), [small-mesh-recovery](decisions/small-mesh-recovery.md), [outage-of-all-sites](decisions/outage-of-all-sites.md) |
 | How long does a region wait for a late shard? | [cutoffs](decisions/cutoffs.md) |
 | How does a round between two full polls check its quorum? | [presence-sample](decisions/presence-sample.md) |
 | How does the binding round keep its airtime? | [airtime-reserve](decisions/airtime-reserve.md) |

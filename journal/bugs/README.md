@@ -45,6 +45,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K8_K34_step_changes_ages](clocks/K8_K34_step_changes_ages.md): A step of the clocks changed the ages of inputs (K8, K34) (**open**)
 - [K9_stored_input_expires_after_restart](clocks/K9_stored_input_expires_after_restart.md): A stored input expired when its agent restarted (K9)
 - [area_in_1970_drops_input](clocks/area_in_1970_drops_input.md): An input from deep inside an area in 1970 got a 200 and did not count
+- [backoff_delays_check_of_a_step](clocks/backoff_delays_check_of_a_step.md): The backoff of earlier clock polls delayed the check of a step
 - [backward_step_revives_expired_input](clocks/backward_step_revives_expired_input.md): A backward step of all clocks revived an expired input
 - [backward_step_round_overdue](clocks/backward_step_round_overdue.md): A backward step of the clocks made every answer overdue
 - [boot_in_1970_expires_fresh_input](clocks/boot_in_1970_expires_fresh_input.md): A reading from before the clock was set got a 200 and never counted
@@ -61,6 +62,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [each_member_polls_at_dawn](clocks/each_member_polls_at_dawn.md): At dawn, each council member polled the clocks by itself
 - [epoch_planner_clock](clocks/epoch_planner_clock.md): An epoch used up the cycles until its planner's time
 - [false_backward_step](clocks/false_backward_step.md): The root endorsed backward steps of a false length
+- [first_record_lacks_measured_age](clocks/first_record_lacks_measured_age.md): The first record of a restarted agent misdated its input
 - [first_rounds_after_a_forward_step](clocks/first_rounds_after_a_forward_step.md): The first rounds after a forward step drop devices, or stall (**open**)
 - [future_dated_input_never_expires](clocks/future_dated_input_never_expires.md): A restart kept an input's date in the future
 - [minority_clock_ahead_stops_rounds](clocks/minority_clock_ahead_stops_rounds.md): A few adjacent wrong clocks stopped the rounds
@@ -106,8 +108,10 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-F5](fleet/K-F5.md): Open: a device that restarts into a new manifest lacks that cycle's binding answer
 - [K3](fleet/K3.md): A plan without a stage ended its state, even if it never ran
 - [K39](fleet/K39.md): A cap passed to another farm, a moved cap lost its value, and `--set` was forgotten
+- [K52](fleet/K52.md): Site members that failed after the check stalled a switch
 - [K56](fleet/K56.md): An address that disappeared after its check stopped the agent
 - [K57](fleet/K57.md): A full disk cut the mesh at the next manifest
+- [K63](fleet/K63.md): A delayed switch to a longer period left whole periods without water (**open**)
 - [abandoned_consent_drops_input](fleet/abandoned_consent_drops_input.md): The consent of an abandoned plan covered another loss
 - [added_device_acknowledges_early](fleet/added_device_acknowledges_early.md): A binding round omitted an input that an added device had acknowledged
 - [address_change_strands_device](fleet/address_change_strands_device.md): A device that was off missed its neighbor's new address (open if the neighbor is replaced too) (**open**)
@@ -162,6 +166,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [readded_device_loses_suspension](fleet/readded_device_loses_suspension.md): A device that was removed and added again between two updates lost its suspension
 - [recovery_ignores_minority_order](fleet/recovery_ignores_minority_order.md): A recovery ignored an order that a minority of its devices held
 - [recovery_revives_removed_parameter](fleet/recovery_revives_removed_parameter.md): A recovery revived a removed parameter
+- [refetched_manifest_waits_again](fleet/refetched_manifest_waits_again.md): Devices that had run a manifest waited for its switch again
 - [refused_list_returns_with_device](fleet/refused_list_returns_with_device.md): Partly open: a refused suspension list took effect
 - [refused_quota_after_rotation](fleet/refused_quota_after_rotation.md): A rotation put a refused quota in force
 - [refused_suspension_undoes_acknowledged](fleet/refused_suspension_undoes_acknowledged.md): Running a refused `suspend` again undid an acknowledged one
@@ -251,7 +256,10 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [eased_gap_tests](ledger/eased_gap_tests.md): Five tests that were eased when ended cycles stopped binding
 - [endless_health_pages](ledger/endless_health_pages.md): A corrupt holder could keep the recorder fetching health reports
 - [export_only_gaps](ledger/export_only_gaps.md): `export` listed no gap in an interval without a recorded cycle
+- [from_hides_earlier_water](ledger/from_hides_earlier_water.md): `export --from` omitted the note on water before the ledger's first cycle
+- [full_disk_hides_old_rounds](ledger/full_disk_hides_old_rounds.md): A holder with a full disk served none of its old rounds
 - [full_disk_log_exit](ledger/full_disk_log_exit.md): `record` panicked if its log was on the full disk
+- [full_neighbor_blocks_copy](ledger/full_neighbor_blocks_copy.md): One neighbor with a full disk kept a device from getting any standby copy
 - [gap_fill_hides_faults](ledger/gap_fill_hides_faults.md): A recorder that filled a gap fetched no reports
 - [garbling_replicas_block_history](ledger/garbling_replicas_block_history.md): Replicas that withheld every report kept the recorder from asking the device
 - [held_back_device_billed](ledger/held_back_device_billed.md): The neighbor of a corrupt leaf was billed for water that it did not get
@@ -281,7 +289,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [repaired_neighbor_unbilled](ledger/repaired_neighbor_unbilled.md): Water that followed a neighbor's repair was not billed
 - [repeated_outage_reports_billed_twice](ledger/repeated_outage_reports_billed_twice.md): Repeated outage reports were billed twice once there were over 32
 - [replaced_device_fails_verify](ledger/replaced_device_fails_verify.md): Replacing a dead device made `verify` fail
-- [report_repeated_after_disk_loss_billed_twice](ledger/report_repeated_after_disk_loss_billed_twice.md): A claim's report that is repeated as outage water on an empty disk is billed twice (**open**)
+- [report_repeated_after_disk_loss_billed_twice](ledger/report_repeated_after_disk_loss_billed_twice.md): A claim's report that is repeated as outage water on an empty disk was billed twice
 - [restarted_absent_device_unbilled](ledger/restarted_absent_device_unbilled.md): An absent device offers water after a restart, and is not billed
 - [restarted_recorder_lacks_holders](ledger/restarted_recorder_lacks_holders.md): A restarted recorder lost the cycles before a fleet change
 - [restored_ledger_not_corrected](ledger/restored_ledger_not_corrected.md): A running recorder did not correct a restored ledger again
@@ -289,6 +297,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [retired_device_unbilled](ledger/retired_device_unbilled.md): A device that was retired while the recorder was down was unbilled
 - [retired_pair_never_billed](ledger/retired_pair_never_billed.md): Two devices that were retired while cut off together were never billed
 - [rollback_breaks_ledger](ledger/rollback_breaks_ledger.md): A rollback made genuine cycles invalid, and stopped `record`
+- [rotation_leaves_ledger_gap](ledger/rotation_leaves_ledger_gap.md): A round that a key rotation left unfinished never reached the ledger
 - [rotation_unbills_retired_device](ledger/rotation_unbills_retired_device.md): After a key rotation, a retired device's reports were refused
 - [silent_device_fails_verify](ledger/silent_device_fails_verify.md): One failed device made `export` and `verify` exit with 3 for good
 - [small_mesh_accepts_site_batch](ledger/small_mesh_accepts_site_batch.md): A ledger accepted a site's batch in a mesh that sends none
@@ -297,6 +306,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [switch_starves_corrections](ledger/switch_starves_corrections.md): After a switch of the manifest, the recorder fetched no late receipt
 - [unwritable_archives_stop_reports](ledger/unwritable_archives_stop_reports.md): Reports stopped while no replica could write its archive
 - [utc_offset_ignored](ledger/utc_offset_ignored.md): A UTC offset after fractional seconds was ignored
+- [valve_forgotten_after_outage_water](ledger/valve_forgotten_after_outage_water.md): A valve's reports were never overdue after one without a grant
 - [verify_former_operator_key](ledger/verify_former_operator_key.md): `verify` passed a cycle that was forged with a former operator key
 - [verify_partial_index](ledger/verify_partial_index.md): `verify` passed an index that doubled the export
 - [verify_shadowed_pragma](ledger/verify_shadowed_pragma.md): `verify` passed rewritten allocations
@@ -321,8 +331,10 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [forged_trail_flood](links/forged_trail_flood.md): A forged trail bypasses a link's rate limit (**open**)
 - [interest_flood_seeds](links/interest_flood_seeds.md): Partly open: the test of interest floods fails on other seeds (**open**)
 - [jitter_taken_for_contention](links/jitter_taken_for_contention.md): Scheduling jitter is taken for contention
+- [late_sender_keeps_role](links/late_sender_keeps_role.md): A device that sent its messages 5 s late kept its role, and delayed every cycle (**open**)
 - [link_reports_expire](links/link_reports_expire.md): An hour after a device died, the mesh forgot it for good
-- [missing_retries_still_slow](links/missing_retries_still_slow.md): Rounds of real agents stay slow where declared MAC retries do not take place
+- [misrouting_relay_passes_test](links/misrouting_relay_passes_test.md): A relay that altered routes passed its test
+- [missing_retries_still_slow](links/missing_retries_still_slow.md): Rounds of real agents stayed slow where declared MAC retries do not take place (**open**)
 - [outdated_report_isolates_device](links/outdated_report_isolates_device.md): A connected device took the mesh for unreachable
 - [recreated_interface_receives_nothing](links/recreated_interface_receives_nothing.md): An idle agent received nothing after its interface was created again
 - [route_fan_out_exhausts_memory](links/route_fan_out_exhausts_memory.md): One message made a distant agent allocate 1.6 GiB
@@ -439,7 +451,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-D1](rounds/K-D1.md): Not reproduced: no round for 105 s after five leading council members lost their disks
 - [K-D10](rounds/K-D10.md): A withheld table blocked an upgrade, and still blocks a recovery
 - [K-D11](rounds/K-D11.md): A stalled transfer split the mesh when it resumed
-- [K-D12](rounds/K-D12.md): A late switch to a longer period leaves cycles unbound (**open**)
+- [K-D12](rounds/K-D12.md): A late switch to a longer period leaves cycles unbound (partly open) (**open**)
 - [K-D14](rounds/K-D14.md): Open: planning is slow on a large random graph (**open**)
 - [K-D16](rounds/K-D16.md): A killed launcher's test timed out in CI
 - [K-D2](rounds/K-D2.md): Open: a cycle of 40,000 devices takes minutes (**open**)
@@ -476,6 +488,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K41_summary_from_the_future](rounds/K41_summary_from_the_future.md): A corrupt leader dated a round's inputs ahead (K41)
 - [K46](rounds/K46.md): A wiped device that restarted stayed in an input conflict
 - [K47](rounds/K47.md): Nothing bounded an agent's passes, and nothing restarted one that hung
+- [K48](rounds/K48.md): Two to five devices cut off a committee of a sparse mesh (partly open) (**open**)
 - [binding_after_outage](rounds/binding_after_outage.md): Site members that had missed the binding round never got its answer
 - [binding_fetch_dropped](rounds/binding_fetch_dropped.md): A release to all devices dropped the fetches of the binding round (fixed)
 - [binding_rerun_stalls](rounds/binding_rerun_stalls.md): The binding allocation did not return after a power failure (fixed)
@@ -489,6 +502,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [collecting_site_leaves_its_shard](rounds/collecting_site_leaves_its_shard.md): A collecting site was replaced 12 hops outside its shard
 - [concluded_phase_unanswered](rounds/concluded_phase_unanswered.md): Signers ignored a request for a phase that they had concluded (fixed)
 - [configuration_after_outcome](rounds/configuration_after_outcome.md): A new configuration reached devices after their outcome (fixed)
+- [congestion_blocks_site_replacement](rounds/congestion_blocks_site_replacement.md): Congestion kept the dead sites that caused it (**open**)
 - [council_chain_fills_state](rounds/council_chain_fills_state.md): The chain of councils filled the state, and no device could write
 - [council_chain_growth](rounds/council_chain_growth.md): Every change of the council stayed in every device's state
 - [crash_loop_table_limit](rounds/crash_loop_table_limit.md): A leader's crash loop used up its tables
@@ -504,6 +518,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [earlier_boot_displaces_record](rounds/earlier_boot_displaces_record.md): An emptied leader stayed `catching_up` for a round timeout (fixed)
 - [earlier_records_count_as_presence](rounds/earlier_records_count_as_presence.md): A full poll counted records from before a cut as presence
 - [emptied_leader_fetches_deleted_table](rounds/emptied_leader_fetches_deleted_table.md): An emptied leader waited for a table that nobody held
+- [empty_disk_voter_is_silent](rounds/empty_disk_voter_is_silent.md): A voter on an empty disk cost a hedge delay, and each spare another
 - [extra_round_settles_without_quorum](rounds/extra_round_settles_without_quorum.md): An extra round settled on a side without the quorum
 - [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
 - [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
@@ -521,6 +536,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [future_round_fetches](rounds/future_round_fetches.md): A request for a round that does not exist drew a fetch every second
 - [heavy_loss_drains_airtime_budget](rounds/heavy_loss_drains_airtime_budget.md): Minutes of heavy loss made the next cycle late
 - [hedge_behind_own_queue](rounds/hedge_behind_own_queue.md): A leader asked spare signers while its request was still queued
+- [held_records_count_as_presence](rounds/held_records_count_as_presence.md): Records that a leader had held since before a cut counted as presence
 - [late_readings_cost_rounds](rounds/late_readings_cost_rounds.md): Readings that were 0.1 s late took a round each
 - [late_recoveries](rounds/late_recoveries.md): Partly open: some recoveries of real agents take over 30 s (**open**)
 - [leader_crash_loop_exhausts_tables](rounds/leader_crash_loop_exhausts_tables.md): Twelve restarts of a leader stopped the rounds until the scheduled one
@@ -539,6 +555,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [probes_and_stand_ins_after_partition](rounds/probes_and_stand_ins_after_partition.md): Probes and stand-ins congested the round after a partition
 - [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
 - [proposer_spins_on_notices](rounds/proposer_spins_on_notices.md): A proposer that led two regions never returned to its driver
+- [proposers_duel_after_a_stall](rounds/proposers_duel_after_a_stall.md): Open: two proposers delay the round after a stall (**open**)
 - [rank_change_delays_reminder](rounds/rank_change_delays_reminder.md): A restart changed the ranks twice, which delayed the reminder of an endorsement
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
@@ -647,6 +664,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [allotment_stays_stopped_after_resets](state/allotment_stays_stopped_after_resets.md): An allotment stayed stopped after later resets
 - [backup_rotation_loses_state](state/backup_rotation_loses_state.md): A rotation from an outdated backup lost the heads or the balances
 - [clock_correction_refills_allotment](state/clock_correction_refills_allotment.md): One binding round on wrong clocks refilled every allotment, and erased the drawdown
+- [commands_starve_state_batch](state/commands_starve_state_batch.md): Operator commands kept the state from being saved for whole cycles (**open**)
 - [correction_after_period_change](state/correction_after_period_change.md): A corrected clock error stopped the heads after a change of the period
 - [curtailment_scales_demand](state/curtailment_scales_demand.md): Curtailment scaled the demand of the built-in workflow
 - [edited_offset_moves_reset](state/edited_offset_moves_reset.md): Editing a reset's offset could skip or repeat that reset
@@ -659,9 +677,12 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [plan_drops_deferred_pumping](state/plan_drops_deferred_pumping.md): A plan dropped the deferred pumping of shared wells
 - [preview_omits_reset](state/preview_omits_reset.md): A preview omitted the next cycle's reset
 - [previous_balance_reads_usage](state/previous_balance_reads_usage.md): `previous.balance` read the usage at one device of a group, and 0 at the others
+- [replay_omits_retired_devices](state/replay_omits_retired_devices.md): A replay omits the devices that its epoch retires (open)
+- [short_correction_stops_irrigation](state/short_correction_stops_irrigation.md): The correction of a step of one to two periods stopped irrigation for good
 - [split_council_waits_for_save](state/split_council_waits_for_save.md): Half a council waited for a save that the other half had left
 - [unfinished_phase_loses_state](state/unfinished_phase_loses_state.md): Partly open: an epoch lost the state of a round with an unfinished phase
 - [unsaved_round_loses_state](state/unsaved_round_loses_state.md): A switch before the save lost every balance and head
+- [upgrade_drops_deferred_pumping](state/upgrade_drops_deferred_pumping.md): The first plan after an upgrade dropped the deferred pumping of shared wells
 
 ## testbed
 
@@ -713,6 +734,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [early_restart_refuses_claim](valve/early_restart_refuses_claim.md): An agent that restarted during an outage refused its next claim
 - [outage_water_stops_after_one_cycle](valve/outage_water_stops_after_one_cycle.md): The example controller stopped its outage water, closed valves at an upgrade, and ended on a NaN
 - [recent_claim_forgotten](valve/recent_claim_forgotten.md): A repeated report was billed twice, since idle cycles displaced its claim
+- [retired_agent_accepts_claims](valve/retired_agent_accepts_claims.md): A retired agent refused reports, but not claims
 - [small_maximum_refuses_true_volume](valve/small_maximum_refuses_true_volume.md): A small `max_m3` after an upgrade made the agent refuse a true volume
 - [valve_clock_ahead_skips_cycle](valve/valve_clock_ahead_skips_cycle.md): A boot with a clock in the next cycle skipped a round
 - [valve_clock_jump_stalls](valve/valve_clock_jump_stalls.md): A short forward jump of the clock stopped the valve controller for the length of the jump

@@ -54,6 +54,19 @@ fn a_late_device_replaces_a_listed_one_that_fails_before_the_first_round() {
     acknowledge_input(&mut simulation, NodeId(1), 2.0);
 }
 
+#[test]
+#[should_panic(expected = "no round has run")]
+fn known_issue_members_that_restart_during_the_start_never_vote() {
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
+    let mut simulation =
+        Simulation::with_options(&create_ring(5).add_readings(0, |_| vec![1.0]), options).unwrap();
+    simulation.run_until(2.0);
+    simulation.start_mesh(NodeId(1)).unwrap();
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(3), NodeId(4)], 1.0);
+    simulation.run_for(4.0 * SETTLE_S);
+    assert!(!simulation.get_status(NodeId(1)).unwrap().is_catching_up, "no round has run");
+}
+
 /// Devices 4 and 5 are late. They decide a round with 0, 1 and 2, lose their disks, and then meet 3, which has missed that
 /// round, and 2, which has been restored. Those four are a quorum, with too few early members.
 #[test]
