@@ -564,6 +564,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [repeated_records_outlast_overload](rounds/repeated_records_outlast_overload.md): Replies to repeated records outlasted an overload
 - [replaced_sites_never_save_state](rounds/replaced_sites_never_save_state.md): The replacement of a binding round's sites stopped all later cycles
 - [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
+- [restart_during_start_needs_epoch](rounds/restart_during_start_needs_epoch.md): Open: council members that restart during the start never vote (**open**)
 - [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
 - [restarted_proposer_lacks_phase_results](rounds/restarted_proposer_lacks_phase_results.md): A restarted proposer waited for results that its site already held
