@@ -230,7 +230,7 @@ fn the_last_round_before_a_long_outage_is_recorded_at_once() {
 
 #[test]
 fn another_device_records_most_rounds_of_a_saturated_mesh() {
-    let share = record_saturated_mesh(40, 4.5, 400.0);
+    let share = record_saturated_mesh(40, 3.0, 400.0);
     assert!(share >= 0.8, "{share}");
 }
 
@@ -277,11 +277,4 @@ fn known_issue_readings_in_every_cycle_of_2_s_leave_many_cycles_unbound() {
 #[should_panic(expected = "too few cycles are bound")]
 fn known_issue_a_holder_of_a_saturated_mesh_gets_hardly_any_round_of_1250_ms() {
     assert_eq!(record_saturated_mesh(12, 1.25, 160.0), 1.0);
-}
-
-#[test]
-#[should_panic(expected = "too few cycles are bound")]
-fn known_issue_a_saturated_mesh_of_40_devices_binds_hardly_any_cycle_of_3_s() {
-    let share = record_saturated_mesh(40, 3.0, 400.0);
-    assert!(share >= 0.8, "{share}");
 }

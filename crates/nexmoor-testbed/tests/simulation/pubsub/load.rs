@@ -186,7 +186,9 @@ fn superseded_values_do_not_queue_behind_an_exhausted_airtime_budget() {
 #[test]
 #[should_panic(expected = "bytes are pending; the limit is")]
 fn known_issue_superseded_values_queue_if_the_rounds_take_most_of_the_budget() {
-    exhaust_airtime_budget(60, 0).wait_for_newest_values(3600.0);
+    for seed in 0..12 {
+        exhaust_airtime_budget(60, seed).wait_for_newest_values(3600.0);
+    }
 }
 
 #[test]
