@@ -319,6 +319,24 @@ fn a_correction_across_one_cycle_boundary_undoes_a_step_across_two() {
     assert_eq!(reasons, [None, None, Some(Reason::ClockBehindState)]);
 }
 
+/// The clocks step back by 370 s and are never set. The outage delays the round in the state's cycle by about two minutes.
+#[test]
+#[should_panic(expected = "the outage has undone the backward step")]
+fn known_issue_an_outage_passes_for_the_correction_of_a_backward_step() {
+    let mut deployment = build_district("never", 0.0);
+    deployment.workflow.policy.period = Duration::from_secs(300);
+    let mut simulation = Run::new(&deployment).simulation;
+    let nodes = list_devices(&simulation);
+    simulation.run_until(625.0);
+    step_clocks(&mut simulation, &nodes, -370.0);
+    simulation.run_until(960.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 140.0);
+    simulation.run_until(1498.0);
+    let reason = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[GROUNDWATER].reason;
+    assert!(reason.is_some(), "the outage has undone the backward step");
+    assert_eq!(reason, Some(Reason::ClockBehindState));
+}
+
 #[test]
 fn an_allotment_resumes_at_the_first_reset_after_the_time_of_its_state() {
     let mut deployment = build_district(&format!("every {}s", 4.0 * PERIOD_S), 0.0);
