@@ -11,3 +11,6 @@ Found by a model tester on real agents (`rotation_leaves_ledger_gap`). The opera
 **Failed attempt.** Letting all candidates take turns broke `a_restarted_recorder_asks_the_holders_of_the_previous_manifest`, whose cycles need the last of many holders.
 
 **Test.** `a_round_that_a_rotation_of_the_operator_key_leaves_unfinished_is_recorded` failed before the fix. My first two versions passed without it: the switch must be slow enough to skip a cycle, which takes a colliding medium.
+
+**Open: the cycle comes late in a young mesh.** On real agents with a period of 30 s, it was recorded 118 and 151 s after the switch, so the script, which waits 110 s, still failed in three of three runs.
+After the epoch, the recorder probed the 180 retained cycles from before the mesh's first start, at about four a second, and did not poll the unfinished cycle meanwhile. By the code, each candidate without an answer ranks above it. No test covers the delay.
