@@ -18,6 +18,7 @@ A review of the history found tests that had been pinned to another radio, repea
 | K122 | `simulate` on a workflow with state | It printed `violations: 0`. | It says that it has not checked the values. The operator histories check such workflows. |
 | K123 | the fault search on the default radio | 38 of 300 seeds were late, and none broke a safety rule | `search --wisun`, and an expected failure |
 | K124 | claims and bills in the audit of CI | passes | CI runs the phase `valves` |
+| K125 | the ignored test of the heap at 4,000 devices | 609 kB against 512 kB | an expected failure |
 
 Two easings stay, since the strict form asserted something false. A late binding answer does follow a later round's answer, and it replaces none (K120). An agent on an empty disk cannot tell a new mesh from one that it has not heard, and `not_started` names both remedies (K121).
 
@@ -38,4 +39,6 @@ I compared each with its successor, and had written none of those.
 | `an_epoch_without_any_loss_makes_the_values_unknown_until_they_are_signed` | That was a bug: `an_epoch_without_any_loss_keeps_the_values`, and a test with a lost member. |
 | `bad_blocks_after_a_failed_second_copy_never_give_the_previous_state` | `a_write_succeeds_only_if_it_survives_the_loss_of_either_slot` |
 | `only_an_urgent_record_closes_a_batch_in_the_window` | The window now has an early batch: `the_early_batch_takes_the_records_so_far_and_the_last_batch_the_rest`. |
-| two expected failures, on frequent stalls and on `huge_round` | Both are ordinary tests. |
+| `devices_that_start_after_a_failure_restore_the_quorum_by_an_epoch` | the same faults without the epoch, since [late members](late-members.md) vote |
+| `a_device_switches_only_once_the_manifest_is_durable` | That was a bug: `a_device_that_cannot_store_the_manifest_fetches_it_after_each_restart`. |
+| four expected failures: frequent stalls, `huge_round`, a repaired sender of invalid messages, and four seeds with corrupt firmware | All are ordinary tests. |
