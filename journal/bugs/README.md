@@ -108,7 +108,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-F5](fleet/K-F5.md): Open: a device that restarts into a new manifest lacks that cycle's binding answer
 - [K3](fleet/K3.md): A plan without a stage ended its state, even if it never ran
 - [K39](fleet/K39.md): A cap passed to another farm, a moved cap lost its value, and `--set` was forgotten
-- [K52](fleet/K52.md): Site members that failed after the check stalled a switch
+- [K52](fleet/K52.md): Site members that failed after the check stalled a switch (**open**)
 - [K56](fleet/K56.md): An address that disappeared after its check stopped the agent
 - [K57](fleet/K57.md): A full disk cut the mesh at the next manifest
 - [K63](fleet/K63.md): A delayed switch to a longer period left whole periods without water (**open**)
@@ -297,7 +297,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [retired_device_unbilled](ledger/retired_device_unbilled.md): A device that was retired while the recorder was down was unbilled
 - [retired_pair_never_billed](ledger/retired_pair_never_billed.md): Two devices that were retired while cut off together were never billed
 - [rollback_breaks_ledger](ledger/rollback_breaks_ledger.md): A rollback made genuine cycles invalid, and stopped `record`
-- [rotation_leaves_ledger_gap](ledger/rotation_leaves_ledger_gap.md): A round that a key rotation left unfinished never reached the ledger
+- [rotation_leaves_ledger_gap](ledger/rotation_leaves_ledger_gap.md): A round that a key rotation left unfinished never reached the ledger (**open**)
 - [rotation_unbills_retired_device](ledger/rotation_unbills_retired_device.md): After a key rotation, a retired device's reports were refused
 - [silent_device_fails_verify](ledger/silent_device_fails_verify.md): One failed device made `export` and `verify` exit with 3 for good
 - [small_mesh_accepts_site_batch](ledger/small_mesh_accepts_site_batch.md): A ledger accepted a site's batch in a mesh that sends none
@@ -673,6 +673,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [initial_usage_survives_reset](state/initial_usage_survives_reset.md): `used_m3` survived a reset before the first binding round
 - [large_aquifer_stops_rounds](state/large_aquifer_stops_rounds.md): A large transient aquifer stopped the rounds
 - [late_correction_stops_irrigation](state/late_correction_stops_irrigation.md): Clocks that ran up to the heads' time stopped an allocation that reads no head
+- [outage_passes_for_correction](state/outage_passes_for_correction.md): An outage passes for the correction of a backward step (open) (**open**)
 - [partial_share_loses_heads](state/partial_share_loses_heads.md): A stage that failed or waited in one binding round lost its state (K4)
 - [period_change_scales_pumping](state/period_change_scales_pumping.md): After a change of `period`, an aquifer withdrew a multiple of the allocated water
 - [plan_drops_deferred_pumping](state/plan_drops_deferred_pumping.md): A plan dropped the deferred pumping of shared wells
