@@ -117,6 +117,13 @@ def check_reports(analysis: Analysis) -> Iterator[str]:
             report.status == 507 and record.overlaps_outage(report, "full_disk")
         ):
             continue
+        # An agent that has lost its disk since the grant knows no such claim, and refuses its report.
+        if (
+            grant
+            and (report.status, report.reply.get("code")) == (422, "unknown_claim")
+            and record.has_lost_disk(report.device, grant.start_s, report.end_s)
+        ):
+            continue
         expected = 200 if first.request["body"] == body else 409
         if report.status != expected and not record.has_lost_disk(report.device, first.start_s, report.end_s):
             yield f"{format_context(report)}: status is {report.status}; expected {expected}"
