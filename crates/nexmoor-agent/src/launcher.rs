@@ -41,10 +41,10 @@ pub(crate) fn find_activated_executable(options: &AgentOptions) -> Option<PathBu
     // The start that follows reports an unreadable key file.
     let recovery_key = options.device_directory.read_identity().ok()?.recovery_key;
     let own_path = std::env::current_exe().ok()?;
-    // The installed executable either reads the stored state or refuses to start, and then fetches the release again.
+    // This executable either reads the stored state or refuses to start, and then fetches the release again.
     find_current_executable(&options.data_directory, &recovery_key, &own_path)
         .inspect_err(
-            |error| tracing::error!(%error, "the activated release is damaged, so the installed one runs"),
+            |error| tracing::error!(%error, "the activated release is damaged, so an earlier executable runs"),
         )
         .ok()?
 }

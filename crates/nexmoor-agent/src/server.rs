@@ -269,7 +269,7 @@ pub fn run_agent(
     }
     if let Some(path) = launcher::find_activated_executable(&options) {
         let error = launcher::replace_process(&path);
-        tracing::error!(%error, "the activated release cannot be started, so the installed one runs");
+        tracing::error!(%error, "the activated release cannot be started, so an earlier executable runs");
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run_server = || {

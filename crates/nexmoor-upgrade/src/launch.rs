@@ -1,7 +1,10 @@
 //! The link `current`, and which executable a start of the installed one runs.
 //!
-//! A release is on probation from its switch until it has run for a cycle. If its starts keep ending before that, an earlier
+//! A release is on probation from its switch until it has run for a cycle. If its starts keep ending before that, the previous
 //! executable takes a turn, so that the device can fetch a correction.
+//!
+//! Invariant: `current` names the previous release throughout a probation. The installed executable, which can be of any age,
+//! therefore only has to follow that link.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -35,8 +38,12 @@ pub(crate) fn is_passed_over(directory: &Path) -> bool {
     read_start_count(directory).is_some_and(|count| count > 0 && count % (MAX_START_COUNT + 1) == 0)
 }
 
+/// Durably makes every later start run the release in `directory`, unless it is passed over.
 pub(crate) fn start_probation(directory: &Path) -> io::Result<()> {
-    fs::write(directory.join(STARTS_NAME), [0])
+    let mut file = File::create(directory.join(STARTS_NAME))?;
+    file.write_all(&[0])?;
+    file.sync_all()?;
+    File::open(directory)?.sync_all()
 }
 
 pub(crate) fn end_probation(directory: &Path) -> io::Result<()> {
@@ -56,14 +63,6 @@ pub(crate) fn write_current_link(directory: &Path, id: ReleaseId) -> io::Result<
     sync_directories(directory)
 }
 
-/// Durably makes every later start run release `id`, or the installed executable without one.
-pub(crate) fn select_release(directory: &Path, id: Option<ReleaseId>) -> io::Result<()> {
-    match id {
-        Some(id) => write_current_link(directory, id),
-        None => fs::remove_file(directory.join(CURRENT_NAME)).and_then(|()| sync_directories(directory)),
-    }
-}
-
 /// Turns `release`, which a copy that follows links has left in place of the link, into a directory of its own name.
 pub(crate) fn restore_current_link(directory: &Path, release: &mut StoredRelease) -> io::Result<()> {
     let path = directory.join(release.id.to_string());
@@ -75,38 +74,49 @@ pub(crate) fn restore_current_link(directory: &Path, release: &mut StoredRelease
     write_current_link(directory, release.id)
 }
 
-/// Returns the highest decided release in `directory` below `id`.
-fn find_previous_release(directory: &Path, recovery_key: &PublicKey, id: ReleaseId) -> Option<StoredRelease> {
-    let entries = fs::read_dir(directory).ok()?.flatten();
-    let releases = entries.filter_map(|entry| StoredRelease::open_directory(entry.path(), recovery_key).ok());
-    releases
-        .filter(|release| release.id < id && release.metadata.is_decided())
-        .max_by_key(|release| release.id)
+/// Returns the release in `directory` that is on probation, and above the executable at `own_path`.
+fn find_unproven_successor(
+    directory: &Path,
+    recovery_key: &PublicKey,
+    own_path: &Path,
+) -> Result<Option<StoredRelease>, ReleaseError> {
+    let own_directory = own_path.parent().filter(|parent| parent.starts_with(directory));
+    let paths = fs::read_dir(directory)?.flatten().filter_map(|entry| fs::canonicalize(entry.path()).ok());
+    let successor = paths
+        .filter(|path| is_on_probation(path) && Some(path.as_path()) != own_directory)
+        .filter_map(|path| StoredRelease::open_directory(path, recovery_key).ok())
+        .filter(|release| release.metadata.is_decided())
+        .max_by_key(|release| release.id);
+    let Some(successor) = successor else { return Ok(None) };
+    let own_release = own_directory.map(|path| StoredRelease::open_directory(path.into(), recovery_key));
+    let own_id = own_release.transpose()?.map(|release| release.id);
+    Ok((Some(successor.id) > own_id).then_some(successor))
 }
 
-/// Returns the verified executable that a start runs in place of the installed one at `own_path`, and counts that start.
-/// It returns `None` if `own_path` is itself a release in `data_directory`.
+/// Returns the verified executable that a start runs in place of the one at `own_path`, which calls this function in turn.
+/// The installed executable starts the release that `current` names. That one, or else the installed one, starts a release on
+/// probation, and counts that start.
 pub fn find_current_executable(
     data_directory: &Path,
     recovery_key: &PublicKey,
     own_path: &Path,
 ) -> Result<Option<PathBuf>, ReleaseError> {
-    let directory = data_directory.join(RELEASES_NAME);
-    let [Ok(directory), Ok(current)] = [&directory, &directory.join(CURRENT_NAME)].map(fs::canonicalize)
-    else {
-        return Ok(None);
-    };
-    if own_path.starts_with(&directory) {
-        return Ok(None);
+    let Ok(directory) = fs::canonicalize(data_directory.join(RELEASES_NAME)) else { return Ok(None) };
+    let extract_executable =
+        |release: &StoredRelease| release.extract_executable(Target::read_executable(own_path)?, &|_| Ok(()));
+    if !own_path.starts_with(&directory)
+        && let Ok(current) = fs::canonicalize(directory.join(CURRENT_NAME))
+    {
+        return extract_executable(&StoredRelease::open_directory(current, recovery_key)?).map(Some);
     }
-    let mut release = Some(StoredRelease::open_directory(current.clone(), recovery_key)?);
-    let starts = OpenOptions::new().append(true).open(current.join(STARTS_NAME));
-    if starts.and_then(|mut file| file.write_all(&[0])).is_ok() && is_passed_over(&current) {
+    let Some(release) = find_unproven_successor(&directory, recovery_key, own_path)? else { return Ok(None) };
+    let path = extract_executable(&release)?;
+    let starts = OpenOptions::new().append(true).open(release.directory.join(STARTS_NAME));
+    if starts.and_then(|mut file| file.write_all(&[0])).is_ok() && is_passed_over(&release.directory) {
         error!(
             "the activated release has exited at {MAX_START_COUNT} starts, so the previous executable runs"
         );
-        release = release.and_then(|release| find_previous_release(&directory, recovery_key, release.id));
+        return Ok(None);
     }
-    let target = Target::read_executable(own_path)?;
-    release.map(|release| release.extract_executable(target, &|_| Ok(()))).transpose()
+    Ok(Some(path))
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the store holds the running release, the highest decided one, the highest undecided one above that, which is
 //! called staged, and during a [probation](crate::launch) the previous one. `current` only ever moves to a decided release that
-//! has passed its check on this device. No activation by a rotated-out operator key enters the store or gets a vote.
+//! runs on this device. No activation by a rotated-out operator key enters the store or gets a vote.
 
 use std::fs::{self, File};
 use std::io::{self, Seek};
@@ -181,15 +181,15 @@ impl Store {
         self.operator_key.is_none_or(|key| header.is_revoked(key))
     }
 
-    /// Returns the running release, if it is on probation.
-    fn find_unproven_release(&self) -> Option<&StoredRelease> {
-        self.find_release(self.running?).filter(|release| launch::is_on_probation(&release.directory))
-    }
-
     /// Records that the running release works on this device, so that no later start returns to an earlier executable.
     pub fn end_probation(&mut self) -> io::Result<()> {
-        self.find_unproven_release().map_or(Ok(()), |release| launch::end_probation(&release.directory))?;
-        self.remove_superseded_releases();
+        if let Some(release) = self.running.and_then(|id| self.find_release(id))
+            && launch::is_on_probation(&release.directory)
+        {
+            launch::write_current_link(&self.directory, release.id)?;
+            launch::end_probation(&release.directory)?;
+            self.remove_superseded_releases();
+        }
         Ok(())
     }
 
@@ -235,22 +235,12 @@ impl Store {
     fn remove_superseded_releases(&mut self) {
         let [decided, staged] = [self.find_decided_release(), self.find_staged_release()]
             .map(|release| release.map(|release| release.id));
-        let earlier = self
+        let current = self
             .releases
             .iter()
-            .filter(|release| Some(release.id) < self.running && release.metadata.is_decided());
-        let previous =
-            earlier.map(|release| release.id).max().filter(|_| self.find_unproven_release().is_some());
-        let mut retained = vec![previous, self.running, decided, staged];
-        // `current` names a release that was passed over. Without a target, the next start would run the installed executable.
-        let is_superseded_current = |release: &&StoredRelease| {
-            !retained.contains(&Some(release.id)) && launch::is_current(&self.directory, release.id)
-        };
-        if let Some((current, running)) = self.releases.iter().find(is_superseded_current).zip(self.running)
-            && launch::write_current_link(&self.directory, running).is_err()
-        {
-            retained.push(Some(current.id));
-        }
+            .map(|release| release.id)
+            .find(|id| launch::is_current(&self.directory, *id));
+        let retained = [current, self.running, decided, staged];
         self.remove_releases(|release| !retained.contains(&Some(release.id)));
     }
 
@@ -395,9 +385,6 @@ impl Store {
         let Some(index) = is_full.then(|| self.releases.iter().position(has_exited)).flatten() else {
             return result;
         };
-        if launch::is_current(&self.directory, self.releases[index].id) {
-            launch::select_release(&self.directory, self.running)?;
-        }
         refuse_release(&mut self.releases[index], &ReleaseError::FailedStarts);
         self.releases[index].discard_content()?;
         write_release(self)
@@ -494,12 +481,12 @@ impl Store {
     }
 
     /// Durably makes the decided release the one that every later start runs, and returns its executable.
-    /// If that fails, the release is refused.
+    /// The running executable remains its fallback. If a write fails, the release is refused.
     pub fn commit_successor(&mut self) -> Option<PathBuf> {
         let index = self.find_index(self.find_successor()?.id)?;
         let release = &mut self.releases[index];
-        let result = launch::start_probation(&release.directory)
-            .and_then(|()| launch::write_current_link(&self.directory, release.id));
+        let result = (self.running.map_or(Ok(()), |id| launch::write_current_link(&self.directory, id)))
+            .and_then(|()| launch::start_probation(&release.directory));
         result.map_err(|error| refuse_release(release, &error.into())).ok()?;
         Some(release.directory.join(EXECUTABLE_NAME))
     }

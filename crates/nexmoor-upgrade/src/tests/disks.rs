@@ -73,9 +73,10 @@ fn a_failed_read_deletes_no_release() {
 
 #[test]
 fn the_previous_executable_fetches_the_correction_of_a_release_that_exits_at_its_start() {
-    for has_previous_release in [false, true] {
+    for (has_previous_release, is_installed_outdated) in [(false, false), (true, false), (true, true)] {
         let mut mesh = TestMesh::new(5, WISUN);
         let previous = has_previous_release.then(|| mesh.upgrade_devices(1));
+        mesh.devices.iter_mut().for_each(|device| device.is_installed_outdated = is_installed_outdated);
         let id = mesh.stage_release(&sign_release(2).1).unwrap();
         mesh.run_for(8 * PERIOD);
         mesh.activate_release();
@@ -95,6 +96,20 @@ fn the_previous_executable_fetches_the_correction_of_a_release_that_exits_at_its
             assert_eq!(mesh.get_status(0).running, Some(id));
         }
     }
+}
+
+#[test]
+fn an_earlier_release_that_is_left_on_probation_is_not_started() {
+    let mut mesh = TestMesh::new(5, WISUN);
+    let earlier_id = mesh.upgrade_devices(1);
+    let directory = mesh.get_release_directory(2, earlier_id);
+    let files = ["metadata", "blocks"].map(|name| (name, fs::read(directory.join(name)).unwrap()));
+    let id = mesh.upgrade_devices(2);
+    fs::create_dir(&directory).unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(directory.join(name), bytes).unwrap());
+    crate::launch::start_probation(&directory).unwrap();
+    mesh.start_device(2);
+    assert_eq!(mesh.get_status(2).running, Some(id));
 }
 
 #[test]

@@ -96,6 +96,8 @@ fn count_file_bytes(directory: &Path) -> u64 {
 struct TestDevice {
     directory: TempDir,
     machine: u16,
+    /// Whether its installed executable only follows `current`, as that of commit f040e541 does.
+    is_installed_outdated: bool,
     channel: Option<Channel>,
     is_in_service: bool,
     /// The rotations of the operator key that its manifest has.
@@ -127,6 +129,7 @@ impl TestMesh {
         let devices = (0..device_count).map(|node| TestDevice {
             directory: TempDir::new().unwrap(),
             machine: if node == 0 { X86_64 } else { ARM },
+            is_installed_outdated: false,
             channel: None,
             is_in_service: true,
             key_generation: 0,
@@ -159,11 +162,16 @@ impl TestMesh {
 
     /// Returns the executable that a start of `node` runs.
     fn find_executable(&self, node: u32) -> PathBuf {
-        let TestDevice { directory, machine, .. } = &self.devices[node as usize];
+        let TestDevice { directory, machine, is_installed_outdated, .. } = &self.devices[node as usize];
         let installed = directory.path().join("installed");
         fs::write(&installed, build_executable(*machine, b"")).unwrap();
         let recovery_key = get_recovery_key().verifying_key().to_bytes();
-        find_current_executable(directory.path(), &recovery_key, &installed).unwrap().unwrap_or(installed)
+        let current = fs::canonicalize(directory.path().join("releases/current/executable"));
+        let first_path = current.ok().filter(|_| *is_installed_outdated).unwrap_or(installed);
+        // Like an agent, an executable runs itself if the next one is damaged.
+        let find_next =
+            |path: &PathBuf| find_current_executable(directory.path(), &recovery_key, path).ok().flatten();
+        std::iter::successors(Some(first_path), find_next).last().unwrap()
     }
 
     fn start_device(&mut self, node: u32) {
