@@ -70,7 +70,7 @@ impl Cursor {
         replace_file().map_err(|error| convert_error(path, error))
     }
 
-    fn get_max_count(&self) -> usize {
+    pub fn get_max_count(&self) -> usize {
         self.tracked_count.max(MIN_TRACKED_CYCLE_COUNT)
     }
 

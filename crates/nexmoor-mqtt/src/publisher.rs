@@ -1,6 +1,6 @@
 //! Follows the ledger, and publishes one cycle's changes at a time.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -48,6 +48,8 @@ pub struct Publisher {
     is_cursor_unsaved: bool,
     /// In the order of publication.
     outcomes: VecDeque<PublishedOutcome>,
+    /// The outcome in the last explanation of each recent cycle.
+    explained_outcomes: BTreeMap<u64, CycleOutcome>,
 }
 
 struct PublishedOutcome {
@@ -122,7 +124,7 @@ impl Publisher {
             std::thread::sleep(POLL_INTERVAL);
         };
         cursor.write_file(&cursor_path)?;
-        let (size_limit, is_cursor_unsaved, outcomes) = Default::default();
+        let (size_limit, is_cursor_unsaved, outcomes, explained_outcomes) = Default::default();
         Ok(Some(Self {
             ledger,
             ledger_path,
@@ -133,6 +135,7 @@ impl Publisher {
             size_limit,
             is_cursor_unsaved,
             outcomes,
+            explained_outcomes,
         }))
     }
 
@@ -242,7 +245,8 @@ impl Publisher {
         Ok(())
     }
 
-    /// Publishes what has changed of the fleet's health, the explanation of a newly traced cycle, and that of the latest.
+    /// Publishes what has changed of the fleet's health, and explains each cycle that is newly traced, has another outcome
+    /// than in its explanation, or is the latest.
     async fn publish_health(&mut self, session: &mut Session) -> Result<(), MqttError> {
         let revision @ (report_number, traced_cycle) = self.ledger.read_health_revision()?;
         if session.health_revision == Some(revision) {
@@ -253,15 +257,30 @@ impl Publisher {
             messages.push(self.builder.build_health(&self.ledger.read_latest_health()?));
         }
         let newly_traced_cycle = traced_cycle.filter(|_| traced_cycle != session.traced_cycle);
-        for cycle in newly_traced_cycle.into_iter().chain(self.ledger.find_latest_explained_cycle()?) {
-            let explanation = self.ledger.explain_cycle(cycle)?;
-            messages.extend(explanation.map(|explanation| self.builder.build_explanation(&explanation)));
+        let is_outdated = |published: &&PublishedOutcome| {
+            self.explained_outcomes.get(&published.cycle).is_some_and(|outcome| *outcome != published.outcome)
+        };
+        let outdated_cycles = self.outcomes.iter().filter(is_outdated).map(|published| published.cycle);
+        let mut explained_outcomes = Vec::new();
+        for cycle in
+            outdated_cycles.chain(newly_traced_cycle).chain(self.ledger.find_latest_explained_cycle()?)
+        {
+            if let Some(explanation) = self.ledger.explain_cycle(cycle)? {
+                messages.push(self.builder.build_explanation(&explanation));
+                explained_outcomes.push((cycle, explanation.outcome));
+            }
         }
         messages.retain(|Message { topic, payload, .. }| {
             session.payloads.insert(topic.clone(), payload.clone()).as_ref() != Some(payload)
         });
         session.connection.publish_messages(messages, &mut self.size_limit).await?;
         (session.health_revision, session.traced_cycle) = (Some(revision), traced_cycle);
+        for (cycle, outcome) in explained_outcomes {
+            if self.explained_outcomes.len() >= self.cursor.get_max_count() {
+                self.explained_outcomes.pop_first();
+            }
+            self.explained_outcomes.insert(cycle, outcome);
+        }
         Ok(())
     }
 

@@ -11,6 +11,9 @@ use serde_json::Value;
 use crate::harness::{get_json, run_command, wait_until};
 use crate::mqtt::Broker;
 
+const FIXTURE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/f040e541/stateful/ledger.sqlite");
+const RESTORE_STATEMENTS: &str = "INSERT INTO cycles SELECT * FROM later_cycles; INSERT INTO certificates SELECT * FROM later_certificates";
 /// The cycles of the fixture that the test alters, in the order of their rounds.
 const SLOW_REGION_CYCLE: u64 = 359_914_982;
 const SHIFTED_CYCLE: u64 = 359_914_984;
@@ -50,11 +53,7 @@ fn export_outcomes(ledger: &str) -> BTreeMap<u64, (u64, String)> {
 fn all_views_agree_on_the_latest_cycle_and_the_late_ones_after_clocks_that_were_ahead() {
     let Some(broker) = Broker::start(18_800) else { return };
     let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.get_path("ledger.sqlite"));
-    std::fs::copy(
-        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/f040e541/stateful/ledger.sqlite"),
-        ledger,
-    )
-    .unwrap();
+    std::fs::copy(FIXTURE_PATH, ledger).unwrap();
     let future_cycle = SHIFTED_CYCLE + SHIFT_CYCLE_COUNT;
     let shifts = ["cycles", "devices", "certificates", "regions", "round_steps"]
         .map(|table| format!("UPDATE {table} SET cycle = {future_cycle} WHERE cycle = {SHIFTED_CYCLE};"));
@@ -77,10 +76,7 @@ fn all_views_agree_on_the_latest_cycle_and_the_late_ones_after_clocks_that_were_
     // The cursor is created while the clocks are ahead. One critical path arrives after its cycle was published.
     let _publisher = broker.spawn_publisher(ledger, &[]);
     wait_until("the future cycle is overdue", || subscriber.has_status("overdue"));
-    execute_statements(
-        ledger,
-        "INSERT INTO cycles SELECT * FROM later_cycles; INSERT INTO certificates SELECT * FROM later_certificates",
-    );
+    execute_statements(ledger, RESTORE_STATEMENTS);
     let get_last_payload = |topic| subscriber.list_payloads(topic).pop().unwrap_or_default();
     wait_until("the latest cycle arrives", || {
         ["nexmoor/cycle", "nexmoor/explanation"]
@@ -139,4 +135,30 @@ fn all_views_agree_on_the_latest_cycle_and_the_late_ones_after_clocks_that_were_
     {
         assert!(metrics.contains(expected), "{expected} is not in {metrics}");
     }
+}
+
+#[test]
+fn a_cycle_that_was_late_at_the_cut_off_office_is_explained_again_once_it_is_recorded() {
+    let Some(broker) = Broker::start(18_900) else { return };
+    let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.get_path("ledger.sqlite"));
+    std::fs::copy(FIXTURE_PATH, ledger).unwrap();
+    let statements = format!(
+        "CREATE TABLE later_cycles AS SELECT * FROM cycles WHERE cycle >= {CUT_OFF_PATH_CYCLE};
+        CREATE TABLE later_certificates AS SELECT * FROM certificates WHERE cycle >= {CUT_OFF_PATH_CYCLE};
+        DELETE FROM cycles WHERE cycle >= {CUT_OFF_PATH_CYCLE}; DELETE FROM certificates WHERE cycle >= {CUT_OFF_PATH_CYCLE};
+        DELETE FROM round_steps WHERE cycle > {CUT_OFF_PATH_CYCLE} OR (cycle = {CUT_OFF_PATH_CYCLE} AND kind = 'settled')"
+    );
+    execute_statements(ledger, &statements);
+    let _publisher = broker.spawn_publisher(ledger, &[]);
+    let find_outcome = || {
+        let payloads = subscriber.list_payloads("nexmoor/explanation");
+        Some(payloads.into_iter().rfind(|payload| payload["cycle"] == CUT_OFF_PATH_CYCLE)?["outcome"].clone())
+    };
+    wait_until("the cycle is late at the office", || find_outcome().is_some_and(|outcome| outcome == "late"));
+
+    execute_statements(ledger, RESTORE_STATEMENTS);
+    wait_until("the cycle is on time", || find_outcome().is_some_and(|outcome| outcome == "on_time"));
+    wait_until("the latest cycle is retained", || {
+        subscriber.list_payloads("nexmoor/explanation").pop().unwrap()["cycle"] == LATEST_CYCLE
+    });
 }
