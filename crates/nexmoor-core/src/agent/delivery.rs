@@ -9,6 +9,7 @@ use crate::delivery::{
     compute_share_limit, get_cycle_bounds_ms, list_holders, read_maximums,
 };
 use crate::protocol::Protocol;
+use crate::stage::Member;
 use crate::{Answer, Instant, NodeId};
 
 impl Agent {
@@ -80,7 +81,7 @@ impl Agent {
     }
 
     /// Returns the most that the latest stored input allows, or `None` if the binding round does not count that input
-    /// and the workflow states no limit for it.
+    /// and no limit follows for it. That round's results, such as a price, are evaluated for the latest input.
     fn compute_claim_limit(&self) -> Option<f64> {
         let (mesh, input) = (self.get_mesh(), self.protocol.runtime.get_device_state().input.as_ref());
         let Some(values) = input.and_then(|input| input.reading.values.as_deref()) else { return Some(0.0) };
@@ -91,8 +92,20 @@ impl Agent {
             return Some(f64::INFINITY);
         }
         let workflow = &mesh.get_manifest().workflow;
-        let spec = &workflow.stages[workflow.find_allocation_stage()?];
-        Some(compute_share_limit(mesh, spec, self.get_node(), values)?.max(0.0))
+        let Protocol { runtime, participant, .. } = &self.protocol;
+        let (index, node) = (workflow.find_allocation_stage()?, self.get_node());
+        // The binding round of the previous manifest has left only its answers.
+        let evaluator = participant.outcomes.get_binding(runtime).map(|view| &view.evaluator);
+        let member = evaluator
+            .and_then(|evaluator| {
+                evaluator.build_member(&runtime.environment, index, node, Some(values)).ok()
+            })
+            .unwrap_or_else(|| Member::new(node, Some(values)));
+        let limit = compute_share_limit(mesh, &workflow.stages[index], &member).or_else(|| {
+            let estimate = evaluator?.evaluate_stage(&runtime.environment, index, node, Some(values)).ok()?;
+            estimate.values.first().copied()
+        });
+        Some(limit?.max(0.0))
     }
 
     /// Lets the delivery layer follow what the latest stored input and the manifest state about this device's valve.

@@ -66,9 +66,9 @@ pub enum ClaimError {
     )]
     HistoryUnknown(u64),
     #[error(
-        "the stored input is newer than the one that the binding round of cycle {0} counts, and the workflow states no \
-         limit for it; submit no reading between the input window and the claim, or plan the allocation stage with an \
-         input field or a number as its `maximum`"
+        "the stored input is newer than the one that the binding round of cycle {0} counts, and the allocation stage \
+         has no limit and no value for it under that round's results; submit another reading, or plan that stage with \
+         an input field or a number as its `maximum`"
     )]
     InputOutdated(u64),
     #[error("{}", ReportError::Retired)]

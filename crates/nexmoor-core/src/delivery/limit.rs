@@ -19,12 +19,11 @@ fn is_statistic(mesh: &Mesh, spec: &StageSpec, key: &str) -> bool {
         .any(|stage| stage.name == *name && STATISTIC_PROCESSORS.contains(&stage.processor.as_str()))
 }
 
-/// Returns the largest share that the allocation stage `spec` can give `node` for `input`. It is `None` if the stage's
-/// `maximum`, or without one its `demand`, is unset or comes from an upstream stage that may depend on `input`.
-pub(crate) fn compute_share_limit(mesh: &Mesh, spec: &StageSpec, node: NodeId, input: &[f64]) -> Option<f64> {
-    let member = Member::new(node, Some(input));
+/// Returns the largest share that the allocation stage `spec` can give `member`. It is `None` if the stage's `maximum`, or
+/// without one its `demand`, is unset or needs an upstream value that `member` lacks and that may depend on its input.
+pub(crate) fn compute_share_limit(mesh: &Mesh, spec: &StageSpec, member: &Member<'_>) -> Option<f64> {
     let read_setting =
-        |key| Some(Settings::new(mesh, spec).get_scalar_operand(key).ok()??.read_scalar(&member).ok()?.value);
+        |key| Some(Settings::new(mesh, spec).get_scalar_operand(key).ok()??.read_scalar(member).ok()?.value);
     // The round has already limited the share by its own statistics.
     let read_limit = |key| read_setting(key).or(is_statistic(mesh, spec, key).then_some(f64::INFINITY));
     let demand = read_limit("demand").map(|demand| demand.max(read_setting("minimum").unwrap_or(0.0)));

@@ -1,9 +1,13 @@
 //! An agent grants each cycle at most once, whatever happens to its process and its disk.
 
-use nexmoor_core::NodeId;
 use nexmoor_core::delivery::{ClaimError, DeliveryTime, ReportError};
+use nexmoor_core::manifest::StageSpec;
+use nexmoor_core::stage::{
+    Bounded, Context, Estimate, Member, Operand, Outcome, Reducer, Settings, StageError,
+};
+use nexmoor_core::{Mesh, NodeId};
 use nexmoor_testbed::fault::FaultKind;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{NOW, create_scenario, create_scenario_with_stages, deliver_water, start_settled_mesh};
 use crate::schedules::{inject_fault, isolate_nodes};
@@ -96,15 +100,80 @@ fn a_claim_never_grants_more_than_the_latest_stored_input_allows() {
     assert_eq!(retries, [1.5, 0.5, 0.0]);
 }
 
+/// Gives each device the lower of its level and the mesh's highest one. It has no value for a level of 0.
+struct LevelShare(Operand);
+
+impl Reducer for LevelShare {
+    type Query = ();
+    type Term = Bounded;
+    type Output = Bounded;
+
+    fn map(&self, _: &Context<'_>, _: &(), member: &Member<'_>) -> Result<Bounded, StageError> {
+        self.0.read_scalar(member)
+    }
+
+    fn merge(&self, _: &(), left: Bounded, right: Bounded) -> Result<Bounded, StageError> {
+        Ok(left.value.max(right.value).into())
+    }
+
+    fn finish(&self, _: &Context<'_>, _: (), total: Bounded) -> Result<Outcome<(), Bounded>, StageError> {
+        Ok(Outcome::Done(total))
+    }
+
+    fn evaluate(
+        &self,
+        _: &Context<'_>,
+        highest: Bounded,
+        member: &Member<'_>,
+    ) -> Result<Estimate, StageError> {
+        let level = Some(self.0.read_scalar(member)?.value).filter(|level| *level > 0.0);
+        Ok(Estimate::from_elements(&[level.ok_or("level is 0")?.min(highest.value).into()], "level_share"))
+    }
+}
+
+/// Returns a mesh with `stages`, whose [`DEVICE`] has stored the reading `level` after the binding round.
+fn start_stages_with_newer_input(stages: &str, level: f64) -> Simulation {
+    let mut options = SimulationOptions::new(1);
+    options.registry.register("level_share", |mesh: &Mesh, spec: &StageSpec| {
+        let level = Settings::new(mesh, spec).require("field", Settings::get_scalar_operand)?;
+        Ok(LevelShare(level).into_algorithm(spec))
+    });
+    let mut simulation = Simulation::with_options(&create_scenario_with_stages(7, stages), options).unwrap();
+    simulation.run_until(20.0);
+    simulation.submit_input(DEVICE, &[level]).unwrap();
+    simulation.run_for(1.0);
+    simulation
+}
+
 /// Returns a mesh whose allocation has `settings`, and whose [`DEVICE`] has stored the reading 1.5 after the binding round.
 fn start_mesh_with_newer_input(upstream_stage: &str, settings: &str) -> Simulation {
     let stages = format!(
         "{upstream_stage}\n[[stage]]\nname = 'share'\nprocessor = 'allocation'\nquota = 'limit'\n{settings}"
     );
-    let mut simulation = start_settled_mesh(&create_scenario_with_stages(7, &stages));
-    simulation.submit_input(DEVICE, &[1.5]).unwrap();
-    simulation.run_for(1.0);
-    simulation
+    start_stages_with_newer_input(&stages, 1.5)
+}
+
+const CUSTOM_STAGE: &str = "[[stage]]\nname = 'custom'\nprocessor = 'level_share'\nfield = 'level'\n";
+
+#[test]
+fn a_newer_input_limits_a_grant_through_an_upstream_stage() {
+    let fit_stage =
+        "[[stage]]\nname = 'custom'\nprocessor = 'least_squares'\nfeatures = [1]\ntarget = 'level'";
+    for (upstream_stage, expected) in [(fit_stage, 4.0), (CUSTOM_STAGE, 1.5)] {
+        let mut simulation =
+            start_mesh_with_newer_input(upstream_stage, "upstream = ['custom']\nmaximum = 'custom'");
+        let grant = simulation.claim_cycle(DEVICE, "id").unwrap().unwrap();
+        assert!((grant.allocated - 4.0).abs() < 1e-9 && (grant.granted - expected).abs() < 1e-9, "{grant:?}");
+    }
+}
+
+#[test]
+fn a_custom_allocation_grants_at_most_its_value_for_a_newer_input() {
+    for (level, expected) in [(1.5, 1.5), (9.0, 4.0)] {
+        let mut simulation = start_stages_with_newer_input(&format!("{CUSTOM_STAGE}quota = 'limit'"), level);
+        let grant = simulation.claim_cycle(DEVICE, "id").unwrap().unwrap();
+        assert_eq!((grant.allocated, grant.granted), (4.0, expected));
+    }
 }
 
 #[test]
@@ -123,15 +192,14 @@ fn a_newer_demand_limits_a_grant_and_a_statistic_of_the_fleet_does_not() {
 
 #[test]
 fn a_newer_input_without_a_known_limit_is_refused_and_leaves_the_cycle_unclaimed() {
-    let fit_stage = "[[stage]]\nname = 'fit'\nprocessor = 'least_squares'\nfeatures = [1]\ntarget = 'level'";
-    let mut simulation = start_mesh_with_newer_input(fit_stage, "upstream = ['fit']\nmaximum = 'fit'");
+    let mut simulation = start_stages_with_newer_input(&format!("{CUSTOM_STAGE}quota = 'limit'"), 0.0);
     let cycle = simulation.get_first_cycle();
     assert_eq!(simulation.claim_cycle(DEVICE, "id"), Some(Err(ClaimError::InputOutdated(cycle))));
     simulation.submit_input(DEVICE, &[4.0]).unwrap();
     simulation.run_for(1.0);
     let grant = simulation.claim_cycle(DEVICE, "id").unwrap().unwrap();
     assert!(grant.cycle == cycle && (grant.granted - 4.0).abs() < 1e-9, "{grant:?}");
-    simulation.submit_input(DEVICE, &[1.5]).unwrap();
+    simulation.submit_input(DEVICE, &[0.0]).unwrap();
     simulation.run_for(1.0);
     assert_eq!(simulation.claim_cycle(DEVICE, "id").unwrap().unwrap().granted, 0.0);
 }
@@ -190,13 +258,4 @@ fn known_issue_an_agent_that_starts_after_the_binding_round_gets_no_water_in_tha
     simulation.run_until(100.0);
     let result = simulation.claim_cycle(DEVICE, "id").unwrap();
     assert!(!matches!(result, Err(ClaimError::HistoryUnknown(_))), "the claim is refused");
-}
-
-#[test]
-#[should_panic(expected = "the claim is refused")]
-fn known_issue_a_claim_fails_after_a_new_reading_if_its_limit_needs_a_round() {
-    let fit_stage = "[[stage]]\nname = 'fit'\nprocessor = 'least_squares'\nfeatures = [1]\ntarget = 'level'";
-    let mut simulation = start_mesh_with_newer_input(fit_stage, "upstream = ['fit']\nmaximum = 'fit'");
-    let result = simulation.claim_cycle(DEVICE, "id").unwrap();
-    assert!(!matches!(result, Err(ClaimError::InputOutdated(_))), "the claim is refused");
 }
