@@ -1,4 +1,4 @@
-# Partly open: an ignored sensor counted after a restart
+# An ignored sensor counted after a restart
 
 Found by a model tester on real agents (`ignored_input_counts_after_restart`).
 
@@ -13,14 +13,6 @@ If a reading arrives while no mean is known, the agent replaces it after its fir
 until the next one. The agent now keeps the replaced readings in memory until the boot's first settled means, and restores each that is no longer ignored. That boot's first round still counts the mean.
 `the_first_reading_of_a_boot_counts_if_the_device_was_off_while_the_operator_stopped_ignoring_it` fails without the fix.
 
-**What remains.** A wiped disk knows neither the list nor the mean. If a reading arrives before that boot's first round, that one round counts it.
+**Tests.** `an_ignored_reading_does_not_count_after_a_restart` and `a_wiped_device_replaces_an_ignored_reading_after_its_first_round` fail without the fix.
 
-| option | why not |
-| --- | --- |
-| A new disk sends its input only after its first round. | Every wiped device would miss a round with a valid reading, for the sake of the few ignored ones. |
-| The sites replace the value. | That closes it, but a region's table then needs the previous mean, and a ledger must recompute the replacement. It is the fix to try. |
-
-**Tests.** `an_ignored_reading_does_not_count_after_a_restart` and `a_wiped_device_replaces_an_ignored_reading_after_its_first_round` fail without the fix. `known_issue_the_first_round_of_a_wiped_device_counts_an_ignored_reading` shows the rest.
-
-**A third option, also not built.** A wiped device's record is admitted only after its leader's hint, which could tell it to withhold its input until it knows the mean. Its round would then miss the reading's other fields.
-A device that never settles a mean would withhold its input for good, and a corrupt leader could cause that. The hint cannot carry the mean either, since one corrupt member would then choose an honest device's input.
+A wiped disk knows neither the list nor the mean, which [took another fix](ignored_reading_of_unaware_device.md).

@@ -14,6 +14,12 @@ pub fn format_ignored_input(device: &str, field: &str) -> String {
     format!("{device}:{field}")
 }
 
+/// Returns a bit for each of `fields` that has a mean, by the index of that stage.
+pub(crate) fn compute_sensor_mask<'a>(manifest: &Manifest, fields: impl Iterator<Item = &'a String>) -> u32 {
+    let stage_indexes = fields.filter_map(|field| manifest.workflow.find_mean_stage(field));
+    stage_indexes.fold(0, |mask, index| mask | 1_u32.rotate_left(index as u32))
+}
+
 /// Returns the device and the field of each of `names` that is an item `DEVICE:FIELD`. A device's name takes precedence.
 fn parse_items<'a>(manifest: &Manifest, names: &'a [String]) -> Vec<(NodeId, &'a str)> {
     let items = Vec::from_iter(names.iter().filter_map(|name| Some((name, name.rsplit_once(':')?))));

@@ -19,9 +19,9 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use self::encoding::EncodedCommand;
-pub(crate) use self::ignored_inputs::check_ignored_inputs;
 use self::ignored_inputs::find_ignored_inputs;
 pub use self::ignored_inputs::format_ignored_input;
+pub(crate) use self::ignored_inputs::{check_ignored_inputs, compute_sensor_mask};
 pub use self::known_values::DecidedValue;
 pub use self::store::CommandStatus;
 pub(crate) use self::store::CommandStore;

@@ -19,7 +19,7 @@ use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::{BatchClock, Table};
 use crate::wire::{
     Batch, BatchHeader, Certificate, Certified, ChunkId, ChunkSelection, ConfirmationStatus, Dependency,
-    Item, NodeSet, PackedShardBatch, Record, RecordChunk, Statement, Threshold,
+    Item, NodeSet, PackedShardBatch, Proposal, Record, RecordChunk, Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -31,19 +31,19 @@ pub(super) fn is_for_every_member(delta: &[u8]) -> bool {
     delta.len() <= MAX_PUSHED_DELTA_BYTES && delta.first().is_none_or(|base_count| *base_count == 0)
 }
 
-/// Returns the table of `round` that takes the later entries of `others`, which follow from `base`, and then applies `records`.
+/// Returns the table of the round after `previous` that takes the later entries of `others`, which follow from `base`, and then applies `records`.
 /// Those are of distinct devices.
 pub(super) fn unite_tables<'a, 'b>(
     mesh: &Mesh,
-    (round, clock): (Round, Option<BatchClock>),
+    (previous, clock): (&Proposal, Option<BatchClock>),
     base: &Table,
     others: impl Iterator<Item = &'b Table>,
     records: impl Iterator<Item = &'a Record>,
 ) -> Table {
     others.fold(base.clone(), |table, other| table.merge_table(other, base)).apply_records(
         mesh,
-        round,
-        clock.as_ref(),
+        previous.round.get_next(),
+        (clock.as_ref(), &previous.operator_values.suspension.list_ignored_inputs()),
         records,
     )
 }
@@ -198,8 +198,13 @@ impl Batches {
         };
         let (others, clock) =
             (merged.iter().filter_map(find_table), build_batch_clock(runtime, header.closed_ms / 1000));
-        let table =
-            unite_tables(&mesh, (*round, clock), base, others.map(|table| &**table), records.into_iter());
+        let table = unite_tables(
+            &mesh,
+            (runtime.get_latest_proposal(), clock),
+            base,
+            others.map(|table| &**table),
+            records.into_iter(),
+        );
         let mut table = table.revert_presence(&mesh, *region, base, unheard);
         let hash_batch = |table: &Table| {
             Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh)

@@ -28,6 +28,12 @@ impl StoredDates {
         }
     }
 
+    /// Returns the time of `input`, which an earlier process has stored.
+    pub fn find_submission_time(&self, input: &Input) -> SubmissionTime {
+        let date = self.find_input_date(input);
+        SubmissionTime { instant: None, date, uptime: date.and(self.input_uptime) }
+    }
+
     fn find_input_date(&self, input: &Input) -> Option<LogTime> {
         self.input.filter(|(id, _)| *id == input.id).map(|(_, date)| date)
     }
@@ -36,7 +42,8 @@ impl StoredDates {
 /// When an input was submitted.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SubmissionTime {
-    pub instant: Instant,
+    /// `None` if an earlier process has taken the reading.
+    pub instant: Option<Instant>,
     /// With a `max_input_age`: the date to store.
     pub date: Option<LogTime>,
     pub uptime: Option<Uptime>,
@@ -80,7 +87,7 @@ impl InputTimer {
     }
 
     pub fn handle_stored_input(&mut self, id: RecordVersion, time: SubmissionTime) {
-        self.submission = Some((id, time.instant));
+        self.submission = time.instant.map(|instant| (id, instant));
     }
 
     fn measure_age(&self, input: &Input, stored: &StoredDates, now: Instant) -> Option<Duration> {
@@ -172,7 +179,7 @@ mod tests {
         assert_eq!(describe_age(&timer, &stored), Some(InputAge::Stored(date)));
         timer.handle_stored_input(
             input.id,
-            SubmissionTime { instant: create_instant(20), ..SubmissionTime::default() },
+            SubmissionTime { instant: Some(create_instant(20)), ..SubmissionTime::default() },
         );
         let measured = InputAge::Measured { age_s: 30, step_s: 8870, is_time_checked: true };
         assert_eq!(describe_age(&timer, &stored), Some(measured));

@@ -61,6 +61,11 @@ impl BootState {
         self.is_own_input(id) && id.sequence > self.input_id.sequence
     }
 
+    /// Returns the id of the latest submission.
+    pub fn get_input_id(&self) -> RecordVersion {
+        self.input_id
+    }
+
     /// Returns the id of a new submission.
     pub fn allocate_input_id(&mut self) -> RecordVersion {
         self.input_id.sequence = self.input_id.sequence.saturating_add(1).min(Input::MAX_SEQUENCE);

@@ -107,10 +107,26 @@ impl Entry {
 
     /// Applies `record` in `round` if it is admissible. With a `max_input_age`, `clock` dates a new input.
     pub fn apply_record(&mut self, mesh: &Mesh, round: Round, clock: Option<&BatchClock>, record: &Record) {
+        self.apply_filtered_record(mesh, round, (clock, 0), record);
+    }
+
+    /// Like [`Self::apply_record`], for a device whose `ignored_sensors` the operator ignores. A new input that does not
+    /// replace all of them stays out, and its device is absent. The outcome gives that device the list and the means.
+    pub(super) fn apply_filtered_record(
+        &mut self,
+        mesh: &Mesh,
+        round: Round,
+        (clock, ignored_sensors): (Option<&BatchClock>, u32),
+        record: &Record,
+    ) {
         if !self.admits_record(record) {
             return;
         }
-        let is_input_admitted = self.admits_input(record);
+        let has_ignored_reading = ignored_sensors & !record.replaced_sensors != 0
+            && record.input.as_ref().is_some_and(|input| {
+                input.reading.values.is_some() && self.input.as_ref().is_none_or(|held| held.id != input.id)
+            });
+        let is_input_admitted = self.admits_input(record) && !has_ignored_reading;
         // Without replicas, the record's input was acknowledged too, so no round may choose between the two.
         let is_disputed =
             self.is_disputed() || (mesh.get_policy().input_replicas == 0 && self.conflicts_with(record));
@@ -119,7 +135,9 @@ impl Entry {
         (self.record_version, self.accused, self.is_faulty) =
             (record.record_version, record.accused, record.proves_fault(mesh));
         // Without replicas, a record from before the round may precede an acknowledged input.
-        if mesh.get_policy().input_replicas > 0 || record.polled_round == Some(round) {
+        if !has_ignored_reading
+            && (mesh.get_policy().input_replicas > 0 || record.polled_round == Some(round))
+        {
             (self.record_round, self.polled_s) = (round, record.polled_s);
         }
         let is_held = |entry: &Self| {

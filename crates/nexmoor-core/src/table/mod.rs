@@ -9,11 +9,13 @@ mod entry;
 mod store;
 mod summary;
 
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::command::compute_sensor_mask;
 use crate::crypto::Digest;
 use crate::feedback::RegionState;
 use crate::wire::{Boot, NodeSet, Record};
@@ -115,17 +117,20 @@ impl Table {
     }
 
     /// Returns the table of `round`, which applies the admissible ones of `records`. Those are verified records of
-    /// distinct devices of the region.
+    /// distinct devices of the region. The previous round has decided the `ignored` inputs.
     pub fn apply_records<'a>(
         &self,
         mesh: &Mesh,
         round: Round,
-        clock: Option<&BatchClock>,
+        (clock, ignored): (Option<&BatchClock>, &[(String, NodeSet)]),
         records: impl IntoIterator<Item = &'a Record>,
     ) -> Self {
         let mut entries = self.entries.clone();
         for record in records {
-            entries[mesh.find_region_position(record.node)].apply_record(mesh, round, clock, record);
+            let fields = ignored.iter().filter(|(_, nodes)| nodes.contains(record.node));
+            let ignored_sensors = compute_sensor_mask(mesh.get_manifest(), fields.map(|(field, _)| field));
+            let entry = &mut entries[mesh.find_region_position(record.node)];
+            entry.apply_filtered_record(mesh, round, (clock, ignored_sensors), record);
         }
         // Records make a replacement look like any other table, so the loss of its state is written down first.
         let is_lost = self.is_replacement() && mesh.get_manifest().workflow.has_state();

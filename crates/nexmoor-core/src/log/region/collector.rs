@@ -130,7 +130,7 @@ fn build_table<'a>(
 ) -> Option<Table> {
     let clock = context.device.build_batch_clock(context.environment.get_mesh_time().as_secs());
     let others = rivals.iter().map(|(_, table)| &**table);
-    Some(unite_tables(context.get_mesh(), (context.get_round(), clock), context.base?, others, records))
+    Some(unite_tables(context.get_mesh(), (context.latest, clock), context.base?, others, records))
 }
 
 impl Collector {

@@ -56,8 +56,12 @@ impl Fixture {
         let (mesh, round) = (environment.mesh.clone(), environment.mesh.get_initial_proposal().round);
         let members = mesh.get_first_configuration().regions[0].list_members();
         let records = Vec::from_iter(mesh.get_nodes().map(|node| create_record(node, 1, 0)));
-        let base = Table::create_blank(&mesh, mesh.get_regions()[0], false)
-            .apply_records(&mesh, round, None, &records);
+        let base = Table::create_blank(&mesh, mesh.get_regions()[0], false).apply_records(
+            &mesh,
+            round,
+            (None, &[]),
+            &records,
+        );
         (environment.node, environment.now) = (members[rank], Instant(18_000_000));
         let mut fixture =
             Self { collector: Collector::default(), environment, peers: Peers::default(), base, members };

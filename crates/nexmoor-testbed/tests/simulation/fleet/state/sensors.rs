@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use nexmoor_core::NodeId;
 use nexmoor_core::input::InputError;
+use nexmoor_core::manifest::WeakNodePolicy;
+use nexmoor_core::{NodeId, Reason};
 use nexmoor_plan::{Deployment, parse_workflow};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
@@ -124,12 +125,69 @@ fn the_first_reading_of_a_boot_counts_if_the_device_was_off_while_the_operator_s
     assert_eq!((answer.reason, answer.counted_input.as_ref().unwrap()[0]), (None, 9.0));
 }
 
-/// See `journal/bugs/clients/ignored_input_counts_after_restart.md`.
+/// Returns a mesh that ignores the last device's sensor, and counts the mean in its place.
+fn start_with_ignored_sensor(deployment: Deployment) -> Simulation {
+    let mut simulation = Simulation::new(&Scenario::new(deployment), 1).unwrap();
+    run_cycles(&mut simulation, 2);
+    simulation.submit_suspension(NodeId(1), vec!["5:level".into()]).unwrap();
+    assert!(run_cycles(&mut simulation, 3).0 > 3.9);
+    simulation
+}
+
+/// Asserts that no round of three cycles counts the last device's level of 0, and that its size of 2 counts in the end.
+#[track_caller]
+fn assert_only_size_counts(simulation: &mut Simulation) {
+    let get_input =
+        |mesh: &Simulation| mesh.get_agent(NodeId(5)).unwrap().get_answers()[0].counted_input.clone();
+    let has_counted =
+        simulation.wait_until(3.0 * PERIOD_S, |mesh| get_input(mesh).is_some_and(|input| input[0] < 3.9));
+    assert!(!has_counted, "the ignored reading has counted");
+    assert!(simulation.is_mesh_settled());
+    assert_eq!(get_input(simulation).unwrap()[1], 2.0);
+}
+
 #[test]
-#[should_panic(expected = "the ignored reading has counted")]
-fn known_issue_the_first_round_of_a_wiped_device_counts_an_ignored_reading() {
-    assert!(
-        !list_counted_levels_after_restart(FaultKind::WipeDisk).contains(&0.0),
-        "the ignored reading has counted"
-    );
+fn no_round_counts_the_ignored_reading_of_a_wiped_device() {
+    for has_replicas in [true, false] {
+        let mut deployment = create_deployment();
+        if !has_replicas {
+            deployment.workflow.policy.input_replicas = 0;
+        }
+        let mut simulation = start_with_ignored_sensor(deployment);
+        add_fault(&mut simulation, FaultKind::WipeDisk, 5, 0.5);
+        simulation.run_for(0.5001);
+        simulation.submit_input(NodeId(5), &[0.0, 2.0]).unwrap();
+        assert_only_size_counts(&mut simulation);
+    }
+}
+
+#[test]
+fn no_round_counts_an_ignored_reading_from_a_device_that_was_cut_off_during_the_command() {
+    for has_restart in [false, true] {
+        let mut simulation = Simulation::new(&Scenario::new(create_deployment()), 1).unwrap();
+        run_cycles(&mut simulation, 2);
+        simulation.submit_input(NodeId(5), &[5.0, 1.0]).unwrap();
+        simulation.run_for(PERIOD_S);
+        crate::schedules::isolate_nodes(&mut simulation, &[NodeId(5)], 2.0 * PERIOD_S);
+        simulation.submit_suspension(NodeId(1), vec!["5:level".into()]).unwrap();
+        simulation.run_for(1.5 * PERIOD_S);
+        simulation.submit_input(NodeId(5), &[0.0, 2.0]).unwrap();
+        if has_restart {
+            simulation.run_for(1.0);
+            add_fault(&mut simulation, FaultKind::Crash, 5, 0.5);
+            simulation.run_for(0.6);
+        }
+        assert_only_size_counts(&mut simulation);
+    }
+}
+
+#[test]
+fn a_weak_device_that_never_settles_replaces_an_ignored_reading() {
+    let mut deployment = create_deployment();
+    deployment.workflow.policy.weak_nodes = WeakNodePolicy::AlwaysPartial;
+    deployment.links.retain(|link| !link.nodes.contains(&NodeId(5)) || link.nodes.contains(&NodeId(0)));
+    let simulation = start_with_ignored_sensor(deployment);
+    let answer = &simulation.get_agent(NodeId(5)).unwrap().get_answers()[0];
+    assert_eq!(answer.reason, Some(Reason::WeakTopology));
+    assert!(answer.counted_input.as_ref().unwrap()[0] > 3.9);
 }

@@ -39,7 +39,7 @@ fn a_replaced_table_admits_no_record_for_an_earlier_replacement() {
         boot.advance_record_version();
         let record = boot.build_record(None, &ancestry, [entry.record_version.boot, Entry::LOST_BOOT]);
         assert!(entry.admits_record(&record));
-        let lost = table.apply_records(&mesh, Round(round), None, [&record]);
+        let lost = table.apply_records(&mesh, Round(round), (None, &[]), [&record]);
         records.push(record);
         table = Table::create_replacement(7, lost.get_digest());
         assert!(
