@@ -26,8 +26,8 @@ The chosen rule is exact in the limit that causes the bug. If the storage beyond
 | water table near a bottom, unsaturated zone | 0.07 m | 0.016 m |
 | confined layers, pumped below their bottom | 25 m | 3.2 m |
 
-**Still open.** The last basin's range ends at the aquifer's bottom. Below it, MODFLOW's cells have no storage and keep pumping, so its heads fall without limit. No well can do that, but the error stays beyond the tolerance.
+The last basin's range ends at the aquifer's bottom, which [needed another rule](dry_cells_keep_error.md).
 
 **Cost.** The heads are partial about twice as long, and far longer if the pumping keeps them near their limit. The state has one more number for each row. Only a system with `head_tolerance_m` has it, since no other promises to match a nonlinear model. While the heads are out of range, every second round fails and the next one completes it, so the sums count every second cycle in both directions. A gap of skipped cycles repays as one cycle.
 
-**Tests.** `the_heads_of_an_imported_model_settle_only_once_their_excursion_is_made_up` failed before the fix. `test_heads_without_an_excess_are_within_the_tolerance_after_an_excursion` compares the rule with MODFLOW, and `test_known_issue_heads_that_have_been_below_the_bottom_keep_an_error` shows the open case.
+**Tests.** `the_heads_of_an_imported_model_settle_only_once_their_excursion_is_made_up` failed before the fix. `test_heads_without_an_excess_are_within_the_tolerance_after_an_excursion` compares the rule with MODFLOW.

@@ -378,7 +378,7 @@ impl Stateful for System {
             elements.truncate(elements.len() - excesses.len());
             for (row, excess) in excesses {
                 let value = values.get(&row).ok_or("the cell's result lacks a row")?;
-                elements.push(ranges.compute_excess(row, value + excess));
+                elements.push(ranges.compute_excess(row, *value, excess));
             }
         }
         Ok(elements)

@@ -6,6 +6,9 @@
 //! The water that a transient model misses outside its range stays missing when its heads return. So if it promises a
 //! `head_tolerance_m`, each row stores its **excess**: the sum of its distances beyond the range, less its distances
 //! within since. The check adds that to the row's value.
+//!
+//! That repays the missing water only while the aquifer stores at least as much outside the range as within. Below a row's
+//! **dry head** it stores nothing, so its excess becomes permanent, and only the operator can set the heads again.
 
 use alloc::format;
 use alloc::sync::Arc;
@@ -17,6 +20,9 @@ use nexmoor_core::{Mesh, Reason};
 use super::storage::STORAGE_KEY;
 
 const KEY: &str = "row_ranges";
+const DRY_HEADS_KEY: &str = "dry_heads";
+/// The excess of a row that has been below its dry head. Adding any head leaves it unchanged.
+const DRY_EXCESS: f64 = -1e30;
 
 /// A value outside the range of its row.
 #[derive(Clone, Copy)]
@@ -54,10 +60,12 @@ pub(super) struct ValidRanges {
     limits: Arc<[f64]>,
     /// Whether the state holds each row's excess.
     pub has_excesses: bool,
+    /// The dry head of each row, or none.
+    dry_heads: Arc<[f64]>,
 }
 
 impl ValidRanges {
-    /// Reads the setting `row_ranges`.
+    /// Reads the settings `row_ranges` and `dry_heads`.
     pub fn read(settings: &mut Settings<'_>, row_count: u32) -> Result<Option<Self>, SettingError> {
         let Some(limits) = settings.get_vector(KEY)? else { return Ok(None) };
         if limits.len() != 2 * row_count as usize {
@@ -67,11 +75,22 @@ impl ValidRanges {
             && [STORAGE_KEY, "head_tolerance_m"]
                 .iter()
                 .all(|key| settings.get_spec().settings.contains_key(*key));
-        Ok(Some(Self { wells: settings.get_matrix("wells")?, limits, has_excesses }))
+        let dry_heads = settings.get_vector(DRY_HEADS_KEY)?;
+        if dry_heads.as_ref().is_some_and(|heads| !has_excesses || heads.len() != row_count as usize) {
+            let message =
+                "it needs storage, row_ranges and head_tolerance_m, and a value for each row of matrix";
+            return Err(settings.build_error(DRY_HEADS_KEY, message));
+        }
+        let (wells, dry_heads) = (settings.get_matrix("wells")?, dry_heads.unwrap_or_default());
+        Ok(Some(Self { wells, limits, has_excesses, dry_heads }))
     }
 
-    /// Returns by how much `value` is above the range of `row`, or minus by how much it is below.
-    pub fn compute_excess(&self, row: u32, value: f64) -> f64 {
+    /// Returns the excess of `row` after a step to `value`, given its earlier `excess`. It is negative below the range.
+    pub fn compute_excess(&self, row: u32, value: f64, excess: f64) -> f64 {
+        if self.dry_heads.get(row as usize).is_some_and(|dry_head| value < *dry_head) {
+            return DRY_EXCESS;
+        }
+        let value = value + excess;
         self.find_limit(Violation { row, value }).map_or(0.0, |limit| value - limit)
     }
 
@@ -113,6 +132,14 @@ impl ValidRanges {
         };
         let device = (0..).zip(&mesh.get_manifest().devices).find(|(index, _)| has_well(*index));
         let well = device.map(|(_, device)| format!(", the well of {}", device.name)).unwrap_or_default();
+        if self.has_excesses && value <= DRY_EXCESS {
+            let message = format!(
+                "the linear model has been below dry_head_m at row {}{well}, so its heads are unknown; write the true \
+                 heads as initial_head_m, and raise the stage's state_version",
+                row + 1
+            );
+            return Err(StageError::new(Reason::OutOfRange, message));
+        }
         let relation = if value < limit { "below min_head_m" } else { "above max_head_m" };
         let excess = if self.has_excesses { " with the excess of the earlier cycles" } else { "" };
         let message = format!(

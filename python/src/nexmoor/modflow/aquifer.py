@@ -71,6 +71,8 @@ class Aquifer:
     """The volume that each row releases per meter of fall, if the aquifer is transient."""
     initial_heads_m: NDArray[numpy.float64] | None = field(repr=False)
     """The heads of a transient aquifer before its first cycle."""
+    dry_heads_m: NDArray[numpy.float64] | None = field(repr=False)
+    """Once a transient aquifer has been below one of these, its heads are partial until the operator sets them."""
     _source: Source = field(repr=False)
 
     @property
@@ -122,7 +124,7 @@ class Aquifer:
         """Returns the content of aquifer.mtx, recharge.csv and wells.csv."""
         recharges = map(self._format_row, range(len(self.cells)))
         wells = ({"node_id": well.device, "row": well.row + 1, "share": well.share} for well in self.wells)
-        transient_columns = () if self.storage_m2 is None else TRANSIENT_COLUMNS
+        transient_columns = () if self.storage_m2 is None else (*TRANSIENT_COLUMNS, "dry_head_m")
         return {
             "aquifer.mtx": format_array(self.matrix, f" nexmoor format_version=1 period_s={self.period_s}"),
             "recharge.csv": format_table(
@@ -138,6 +140,8 @@ class Aquifer:
         if self.storage_m2 is not None and self.initial_heads_m is not None:
             values = float(self.storage_m2[row]), float(self.initial_heads_m[row])
             cells |= zip(TRANSIENT_COLUMNS, values, strict=True)
+        if self.dry_heads_m is not None and numpy.isfinite(self.dry_heads_m[row]):
+            cells["dry_head_m"] = float(self.dry_heads_m[row])
         if self.head_tolerance_m is not None:
             cells["head_tolerance_m"] = float(self.head_tolerance_m)
         return {"row": row + 1, "recharge": float(self.recharge[row]), "period_s": self.period_s, **cells}

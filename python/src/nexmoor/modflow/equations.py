@@ -44,6 +44,8 @@ class Equations:
     bottoms: NDArray[numpy.float64]
     is_convertible: NDArray[numpy.bool_]
     """Whether the cell's transmissivity follows its saturated thickness."""
+    has_newton: NDArray[numpy.bool_]
+    """Whether the cell stays in the equations if it goes dry."""
     has_convertible_storage: NDArray[numpy.bool_]
     """Whether the cell's storage changes when the head crosses its top or its bottom."""
     storages: NDArray[numpy.float64]

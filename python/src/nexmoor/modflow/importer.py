@@ -22,6 +22,7 @@ from .valid_range import (
     compute_boundary_ranges,
     compute_cell_ranges,
     compute_condensed_changes,
+    compute_dry_heads,
     compute_stage_ranges,
     compute_well_ranges,
     intersect_ranges,
@@ -242,6 +243,9 @@ def import_model(
         head_tolerance_m,
         unit_length_m**2 * equations.storages if transient else None,
         unit_length_m * equations.start_heads if transient else None,
+        unit_length_m * numpy.minimum(compute_dry_heads(equations, model.get_cells_per_layer()), ranges[:, 0])
+        if transient
+        else None,
         Source(
             model,
             equations.nodes[rows],

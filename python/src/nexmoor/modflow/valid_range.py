@@ -60,6 +60,23 @@ def compute_cell_ranges(
     return numpy.column_stack([minimums, maximums])
 
 
+def compute_dry_heads(equations: Equations, cells_per_layer: int) -> Vector:
+    """Returns the linear head of each cell below which MODFLOW's heads do not return to the linear system's.
+
+    A column that is dry stores nothing, and without NEWTON a dry cell leaves the model. Unconfined flow is linear in the
+    square of the thickness, so a column is dry when its tangent has lost half of that.
+    """
+    columns = equations.nodes % cells_per_layer
+    column_bottoms = numpy.full(cells_per_layer, numpy.inf)
+    numpy.minimum.at(column_bottoms, columns, equations.bottoms)
+    bottoms, heads = column_bottoms[columns], equations.heads
+    unconfined = (bottoms + numpy.minimum(heads, equations.tops)) / 2
+    unconfined = numpy.where(equations.has_newton, unconfined, numpy.maximum(unconfined, equations.bottoms))
+    confined = numpy.where(equations.has_convertible_storage, bottoms, -numpy.inf)
+    dry_heads = numpy.where(equations.is_convertible, unconfined, confined)
+    return numpy.where(heads > equations.bottoms, dry_heads, -numpy.inf)
+
+
 def compute_boundary_ranges(equations: Equations, tolerance: float) -> Vector:
     """Lets the heads pass their changes of state until all neglected flows together would move one by `tolerance`.
 

@@ -277,6 +277,7 @@ def save_equations(
         tops=modflow.get_value(f"{model}/DIS/TOP"),
         bottoms=modflow.get_value(f"{model}/DIS/BOT"),
         is_convertible=modflow.get_value(f"{model}/NPF/ICELLTYPE") != 0,
+        has_newton=numpy.full(len(heads), modflow.get_value(f"{model}/NPF/INEWTON")[0] != 0),
         has_convertible_storage=storage_types != 0,
         storages=storages,
         start_heads=start_heads,

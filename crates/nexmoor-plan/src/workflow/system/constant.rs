@@ -17,6 +17,8 @@ pub(super) struct Constant {
     pub values: Vec<f64>,
     /// The minimum and the maximum head of each row, if any row has either.
     pub valid_ranges: Option<Vec<f64>>,
+    /// The column `dry_head_m`, if any row has a value in it.
+    pub dry_heads: Option<Vec<f64>>,
     /// The columns `storage_m2` and `initial_head_m` of a transient system.
     pub transient: Option<[Vec<f64>; 2]>,
     /// Whether the file has `initial_head_m` without `storage_m2`.
@@ -55,7 +57,8 @@ pub(super) fn read_constant(
     let keys = [Column::new_name("node_id"), Column::new_number("row")];
     let [minimum, maximum] = list_range_columns();
     let [storage, initial] = TRANSIENT_COLUMNS.map(|name| Column::new_number(name).make_optional());
-    let value_columns = [Column::new_number(column), minimum, maximum, storage, initial];
+    let dry_head = Column::new_number("dry_head_m").make_limit();
+    let value_columns = [Column::new_number(column), minimum, maximum, dry_head, storage, initial];
     let read_table = |keys: &[Column]| reader.read_table(path, [keys, &value_columns].concat(), devices);
     let header = read_table(
         &[
@@ -122,7 +125,13 @@ pub(super) fn read_constant(
         if storage < 0.0 {
             return Err(record.build_error(format!("storage_m2 is {storage}; it must be at least 0")));
         }
-        let entry = ((record.get_number(column)?, read_valid_range(&record)?), (storage, initial));
+        let range = read_valid_range(&record)?;
+        let dry_head = record.get_optional_number("dry_head_m")?.unwrap_or(UNLIMITED_RANGE[0]);
+        if dry_head > range[0] {
+            let message = format!("dry_head_m is {dry_head}; it needs a min_head_m of at least that");
+            return Err(record.build_error(message));
+        }
+        let entry = ((record.get_number(column)?, range, dry_head), (storage, initial));
         if let Some((_, line)) = entries[row as usize].replace((entry, record.get_line())) {
             return Err(record.build_error(match is_by_position {
                 true => {
@@ -145,12 +154,13 @@ pub(super) fn read_constant(
     };
     let entries =
         (0..).zip(entries).map(|(row, entry)| Ok(entry.ok_or_else(|| describe_missing_row(row))?.0));
-    let ((values, ranges), (storage, initial)): ((_, Vec<_>), (_, _)) =
+    let ((values, ranges, dry_heads), (storage, initial)): ((_, Vec<_>, Vec<_>), (_, _)) =
         entries.collect::<Result<_, PlanError>>()?;
     let has_limit = ranges.iter().any(|range| *range != UNLIMITED_RANGE);
     Ok(Constant {
         values,
         valid_ranges: has_limit.then(|| ranges.into_flattened()),
+        dry_heads: Some(dry_heads).filter(|heads| heads.iter().any(|head| *head != UNLIMITED_RANGE[0])),
         transient: is_transient.then_some([storage, initial]),
         has_unread_initial_heads,
         has_other_order,

@@ -90,8 +90,8 @@ fn add_file_setting(
 }
 
 impl SystemReader<'_> {
-    /// Adds the settings `wells`, `row_devices`, `constant`, `storage`, `initial`, `valid_ranges`, `row_ranges`, `head_tolerance_m` and `period_s`
-    /// to the stages of `document`.
+    /// Adds the settings `wells`, `row_devices`, `constant`, `storage`, `initial`, `valid_ranges`, `row_ranges`, `dry_heads`,
+    /// `head_tolerance_m` and `period_s` to the stages of `document`.
     pub(crate) fn read_systems(
         &self,
         document: &mut Document,
@@ -200,6 +200,7 @@ impl SystemReader<'_> {
             let Constant {
                 values,
                 valid_ranges,
+                dry_heads,
                 transient,
                 has_unread_initial_heads,
                 has_other_order,
@@ -234,6 +235,7 @@ impl SystemReader<'_> {
                 "row_ranges",
                 valid_ranges.map(|limits| Setting::Vector(limits.into())),
             )?;
+            add_file_setting(spec, lines, "dry_heads", dry_heads.map(|heads| Setting::Vector(heads.into())))?;
             lines.data_files.insert(format!("stage.{}.constant", spec.name), path);
         }
         let find_period_s =

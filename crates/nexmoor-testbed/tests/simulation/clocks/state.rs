@@ -560,6 +560,41 @@ fn the_heads_of_an_imported_model_settle_only_once_their_excursion_is_made_up() 
 }
 
 #[test]
+fn heads_that_have_been_dry_stay_partial_until_the_operator_sets_them() {
+    for (dry_head, stays_partial) in [(19.3, true), (10.0, false)] {
+        let mut deployment = build_district("never", 0.0);
+        let ranges = Setting::Vector([19.35, 30.0].repeat(DEVICE_COUNT).into());
+        set_setting(&mut deployment, GROUNDWATER, "row_ranges", ranges);
+        set_setting(
+            &mut deployment,
+            GROUNDWATER,
+            "dry_heads",
+            Setting::Vector([dry_head; DEVICE_COUNT].into()),
+        );
+        set_setting(&mut deployment, GROUNDWATER, "head_tolerance_m", Setting::Number(0.1));
+        let mut run = Run::new(&deployment);
+        run.run_cycles(8);
+        run.simulation.submit_parameter(NodeId(0), "quota", 0.0).unwrap();
+        run.run_cycles(2);
+        run.run_blackout(600);
+        let has_settled = (0..8).any(|_| run.run_cycle(PERIOD_S) == SETTLED);
+        assert_eq!(has_settled, !stays_partial, "dry_head: {dry_head}");
+        if stays_partial {
+            let names_remedy = |mesh: &Simulation| {
+                let answer = &mesh.get_agent(NodeId(0)).unwrap().get_answers()[GROUNDWATER];
+                answer.detail.as_ref().is_some_and(|detail| detail.contains("state_version"))
+            };
+            assert!(run.simulation.wait_until(2.0 * PERIOD_S, names_remedy));
+            set_setting(&mut deployment, GROUNDWATER, "state_version", Setting::Number(1.0));
+            run.simulation.plan_update(&deployment, &[]).unwrap();
+            assert_eq!(run.simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+            run.simulation.run_for(3.0 * PERIOD_S);
+            assert!(run.simulation.wait_until(PERIOD_S, Simulation::is_mesh_settled));
+        }
+    }
+}
+
+#[test]
 fn a_partial_share_defers_the_pumping_of_its_cycle() {
     let mut deployment = build_district("never", ALLOTMENT - 1e-6);
     add_curtailment(&mut deployment, "groundwater", [15.0, 16.0]);
