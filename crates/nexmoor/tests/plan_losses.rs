@@ -454,8 +454,16 @@ fn a_reset_that_may_mean_months_is_refused() {
     let project = Project::with_allotment();
     project.replace_text("caps.csv", "yearly 04-01", "every 3M");
     project.run_checked("", 1, "the resets of allotment_farm_north, \"every 3M\", have the ambiguous unit M");
-    project.replace_text("caps.csv", "every 3M", "Every 30m");
-    project.assert_planned("", "resets Every 30m, next at");
+    for (former, resets) in [("3M", "4m"), ("4m", "12m")] {
+        project.replace_text("caps.csv", former, resets);
+        project.run_checked("", 1, &format!("\"every {resets}\", have the ambiguous unit m"));
+    }
+    project.replace_text("caps.csv", "every 12m", "Every 30m");
+    project.assert_planned(
+        "--set period=20s --set input_window=5s --set deadline=10s",
+        "resets Every 30m, next at",
+    );
+    project.assert_planned("--set period=60s", "resets Every 30m, next at");
 }
 
 #[test]
@@ -463,6 +471,20 @@ fn initial_heads_without_a_column_of_storage_are_refused() {
     let project = Project::with_aquifer();
     project.replace_text("recharge.csv", "storage_m2", "Storage (ft2)");
     project.run_checked("--accept-loss groundwater", 1, "initial_head_m needs a column storage_m2");
+}
+
+#[test]
+fn a_dry_head_above_the_valid_range_is_refused() {
+    let project = Project::with_aquifer();
+    let rows = "a,10,2500,30,20,5\nb,10,2500,29,20,\nc,10,2500,28,20,5\nd,10,2500,27,20,21\n";
+    project.write_file(
+        "recharge.csv",
+        &format!("node_id,recharge,storage_m2,initial_head_m,min_head_m,dry_head_m\n{rows}"),
+    );
+    project.run_checked("", 1, "line 5: dry_head_m is 21; it needs a min_head_m of at least that");
+    project.replace_text("recharge.csv", ",21", ",20");
+    project.run_checked("", 1, "dry_heads: it needs storage, row_ranges and head_tolerance_m");
+    project.assert_planned("--set groundwater.head_tolerance_m=0.1", "state: continues");
 }
 
 #[test]

@@ -8,4 +8,7 @@ Found by a model tester on running agents (`reset_in_months_read_as_minutes`). A
 
 **Test.** `a_reset_that_may_mean_months_is_refused`.
 
-**Cost.** Such a cell must be written with `m`.
+**The lower case.** A second model tester planned `every 4m` at a period of 5 minutes, which limits nothing. So the planner now refuses `m` too, and prints the interval in seconds.
+Refusing only intervals below the period would have passed `every 6m` and `every 12m`. The unit stays valid at a period below a minute, which only trials have, and where the previous plan has the same text, so that no key rotation fails.
+
+**Cost.** An interval of minutes must be written in seconds.

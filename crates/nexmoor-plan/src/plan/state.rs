@@ -34,17 +34,33 @@ fn check_sources(mesh: &Mesh, stages: &[Arc<dyn Algorithm>], stage_index: usize)
     Ok(())
 }
 
-/// Refuses an allotment that resets `every 3M`, which may mean months. Agents read minutes, as stored manifests require.
-fn check_resets(manifest: &Manifest, spec: &StageSpec) -> Result<(), SettingError> {
-    let is_ambiguous = |word: &str| word.strip_suffix('M').is_some_and(|count| count.parse::<u64>().is_ok());
+/// Refuses an allotment that resets `every 3M` or `every 3m`, which may mean months. Agents read minutes, as stored manifests
+/// require. `m` stays valid if the `previous` plan has it, and in a trial with a period below a minute.
+fn check_resets(
+    manifest: &Manifest,
+    spec: &StageSpec,
+    previous: Option<&Manifest>,
+) -> Result<(), SettingError> {
+    let former = previous.zip(previous.and_then(|previous| find_same_stage(previous, spec)));
+    let former = former.map(|(previous, stage)| list_allotments(previous, stage)).unwrap_or_default();
     for allotment in list_allotments(manifest, spec) {
-        if let Some(resets) = allotment.resets.filter(|resets| resets.split_whitespace().any(is_ambiguous)) {
-            let message = format!(
-                "the resets of {}, {resets:?}, have the ambiguous unit M; expected m for minutes, or monthly or yearly",
-                allotment.parameter
-            );
-            return Err(SettingError::new(spec, "groups", message));
-        }
+        let (name, resets) = (allotment.parameter, allotment.resets.unwrap_or_default());
+        let is_kept = former.iter().any(|other| (other.parameter, other.resets) == (name, allotment.resets));
+        let find_count =
+            |unit| resets.split_whitespace().find_map(|word| word.strip_suffix(unit)?.parse().ok());
+        let means_minutes = is_kept || manifest.workflow.policy.period < Duration::from_secs(60);
+        let Some((unit, count)): Option<(char, u64)> = (['M', 'm'].into_iter())
+            .filter(|unit| *unit == 'M' || !means_minutes)
+            .find_map(|unit| Some((unit, find_count(unit)?)))
+        else {
+            continue;
+        };
+        let message = format!(
+            "the resets of {name}, {resets:?}, have the ambiguous unit {unit}; expected every {}s for minutes, or \
+             monthly, yearly or a number of days, such as every 90d",
+            count.saturating_mul(60)
+        );
+        return Err(SettingError::new(spec, "groups", message));
     }
     Ok(())
 }
@@ -67,7 +83,7 @@ pub(super) fn list_histories(
             ));
         }
         check_sources(mesh, stages, index)?;
-        check_resets(mesh.get_manifest(), spec)?;
+        check_resets(mesh.get_manifest(), spec, previous)?;
         if let Some(Setting::List(names)) = spec.settings.get(StageSpec::PREVIOUS_KEY)
             && names.len() > workflow.list_previous_indexes(spec).len()
         {

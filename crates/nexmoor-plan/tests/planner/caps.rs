@@ -164,6 +164,20 @@ fn curtailment_may_read_the_balances_that_caps_add() {
 }
 
 #[test]
+fn an_unread_column_that_may_be_the_usage_is_refused() {
+    let read_caps = |headings: &str, cells: &str| {
+        read_district(STAGE, &format!("group_by,group,cap_m3,{headings}\ncanal,1,5,{cells}"))
+    };
+    for heading in ["Consumption_m3", "Remaining (m3)", "Balance", "So far (acre-feet)", "Usage"] {
+        let error = read_caps(&format!("allotment_m3,resets,{heading}"), "900,never,12").unwrap_err();
+        assert_error(error, &["caps.csv", heading, "used_m3"]);
+        read_caps(&format!("allotment_m3,resets,used_m3,{heading}"), "900,never,,12").unwrap();
+    }
+    read_caps("allotment_m3,resets,Owner", "900,never,Smith").unwrap();
+    read_caps("Consumption_m3", "12").unwrap();
+}
+
+#[test]
 fn a_bad_allotment_is_named() {
     for (table, expected) in [
         ("allotment_m3\ncanal,1,5,100", "needs a column resets"),

@@ -19,7 +19,7 @@ pub use self::reader::{Encoding, TableReader};
 use self::records::{Cells, Record, check_line_lengths, split_records};
 pub use self::row::Row;
 pub(crate) use self::row::is_missing_value;
-use self::unit::{Conversion, split_quantity, split_words};
+use self::unit::{Conversion, Unit, split_quantity, split_words};
 use super::quote_text;
 use crate::PlanError;
 
@@ -280,6 +280,21 @@ impl<'a> Table<'a> {
     /// Returns whether `column` was asked for and is in the file.
     pub fn has_column(&self, column: &str) -> bool {
         self.find_binding(column).is_some()
+    }
+
+    /// Returns the first heading that no column reads, and that has a unit of volume or a word with one of `prefixes`.
+    pub(crate) fn find_unread_volume(&self, prefixes: &[&str]) -> Option<&str> {
+        let volume = Unit::from_symbol("m3")?;
+        let is_volume = |heading: &&String| {
+            let words = split_words(heading);
+            let mut suffixes = (1..words.len()).map(|start| words[start..].concat());
+            suffixes.any(|suffix| volume.find_conversion(&suffix).is_some())
+                || words.iter().any(|word| prefixes.iter().any(|prefix| word.starts_with(prefix)))
+        };
+        let headings = self.header.headings.iter().enumerate();
+        let unread =
+            headings.filter(|(index, _)| self.bindings.iter().all(|binding| binding.index != *index));
+        unread.map(|(_, heading)| heading).find(is_volume).map(String::as_str)
     }
 
     /// Returns whether another column that was asked for has the same heading as `column`.

@@ -6,12 +6,27 @@ use nexmoor_core::manifest::{Manifest, ParameterField, Recurrence, Setting, Stag
 
 use super::caps::NO_CAP;
 use crate::PlanError;
-use crate::files::{Column, Row};
+use crate::files::{Column, Row, Table, quote_text};
 use crate::workflow::{BALANCE_OVERRIDE_PREFIX, BALANCE_STAGE};
+
+/// How the words for a usage or for its remainder begin.
+const USAGE_PREFIXES: [&str; 7] = ["usage", "consum", "remain", "balance", "pumped", "withdraw", "spent"];
 
 pub(super) fn list_allotment_columns() -> [Column; 3] {
     let [allotment, usage] = ["allotment_m3", "used_m3"].map(|name| Column::new_number(name).make_limit());
     [allotment, usage, Column::new_name("resets").make_optional()]
+}
+
+/// Refuses a table of allotments without `used_m3` if an unread column may state the usage, which would begin at 0.
+pub(super) fn check_usage_column(table: &Table) -> Result<(), PlanError> {
+    let heading = table.find_unread_volume(&USAGE_PREFIXES).filter(|_| !table.has_column("used_m3"));
+    heading.map_or(Ok(()), |heading| {
+        Err(table.build_error(format!(
+            "the column {} may state the water that is used or remains, but only used_m3 is read; write the usage so \
+             far in a column used_m3, or add that column empty if every usage begins at 0",
+            quote_text(heading)
+        )))
+    })
 }
 
 /// Returns the parameter of the row's allotment, with the items that follow the devices in the stage's `groups`.

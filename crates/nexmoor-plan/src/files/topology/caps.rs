@@ -10,7 +10,7 @@ use nexmoor_core::manifest::{Manifest, ParameterField, Setting, StageSpec, Workf
 
 use super::Topology;
 use super::allotments::{
-    apply_balance_overrides, build_balance_stage, list_allotment_columns, read_allotment,
+    apply_balance_overrides, build_balance_stage, check_usage_column, list_allotment_columns, read_allotment,
 };
 use super::groups::{Group, check_every_cell, list_groups};
 use crate::files::{
@@ -97,6 +97,7 @@ impl Topology<'_> {
             }
             stage.settings.insert("caps".into(), Setting::List(caps));
             if !allotments.is_empty() {
+                check_usage_column(&table)?;
                 let balances = build_balance_stage(stage, stage_count, allotments, previous, &balance_stages);
                 balance_stages.push((path, balances));
             }

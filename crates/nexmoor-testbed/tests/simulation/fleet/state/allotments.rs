@@ -24,7 +24,7 @@ fn build_farms(retired: Option<usize>) -> Deployment {
     for (farm, amount) in ALLOTMENTS.iter().enumerate() {
         let devices = Vec::from_iter((farm..ROW_COUNT).step_by(3).filter(|device| Some(*device) != retired));
         text += &format!("[[parameter]]\nname = 'farm_{farm}'\ndefault = {amount}\n");
-        groups.push(format!("['farm_{farm}', {devices:?}, '{}']", ["never", "every 10m", "never"][farm]));
+        groups.push(format!("['farm_{farm}', {devices:?}, '{}']", ["never", "every 600s", "never"][farm]));
     }
     text += "[[stage]]\nname = 'allocation'\nprocessor = 'allocation'\nquota = 'quota'\nminimum = 0.5\ndemand = 'demand'\n";
     text += &format!(
