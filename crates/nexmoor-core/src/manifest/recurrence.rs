@@ -5,6 +5,7 @@ use alloc::string::String;
 use core::str::FromStr;
 
 const DAY_S: i64 = 86_400;
+const MEAN_MONTH_S: i64 = 146_097 * DAY_S / 4800;
 /// Every offset is within half of this of 0.
 const OFFSET_RANGE_S: i64 = 1 << 23;
 /// From Thursday, the first day of Unix time.
@@ -96,27 +97,38 @@ fn count_months(unix_day: i64) -> i64 {
 }
 
 impl Recurrence {
-    /// Returns a positive integer that holds the offset, and a hash of the length.
+    /// Returns a positive integer that holds a hash of the length, the first month and the offset.
     pub fn to_code(&self) -> f64 {
-        let length = match self.length {
-            Length::Unlimited => [0, 0],
-            Length::Seconds(length_s) => [length_s, -1],
-            Length::Months(count, first) => [count, first],
+        let (length, first_month) = match self.length {
+            Length::Unlimited => ([0, 0], 0),
+            Length::Seconds(length_s) => ([length_s, 0], 0),
+            Length::Months(count, first) => ([0, count], first),
         };
         let hash = crate::crypto::Digest::compute("recurrence", &length).to_short() % (1 << 24);
-        (hash as i64 * OFFSET_RANGE_S + OFFSET_RANGE_S / 2 + self.offset_s) as f64
+        ((hash as i64 * 12 + first_month) * OFFSET_RANGE_S + OFFSET_RANGE_S / 2 + self.offset_s) as f64
     }
 
-    /// Returns the recurrence of `code`, if it differs from this one only by its offset. Each of its periods has the number
-    /// of this one's period that starts nearest to it.
+    /// Returns the recurrence of `code`, if it is another one of the same length. Each of its periods has the number of this
+    /// one's period that starts nearest to it.
     pub fn align_former(&self, code: f64) -> Option<Self> {
         let (code, own_code) = (code as i64, self.to_code() as i64);
-        (code != own_code && code / OFFSET_RANGE_S == own_code / OFFSET_RANGE_S).then_some(())?;
-        let shift_s = match self.length {
-            Length::Seconds(length_s) => (code - own_code + length_s / 2).rem_euclid(length_s) - length_s / 2,
-            Length::Unlimited | Length::Months(..) => code - own_code,
-        };
-        Some(Self { offset_s: self.offset_s + shift_s, ..*self })
+        (code != own_code && code / (12 * OFFSET_RANGE_S) == own_code / (12 * OFFSET_RANGE_S))
+            .then_some(())?;
+        let offset_s = code % OFFSET_RANGE_S - OFFSET_RANGE_S / 2;
+        let count_periods = |shift_s: i64, length_s: i64| (shift_s + length_s / 2).div_euclid(length_s);
+        Some(match self.length {
+            Length::Unlimited => *self,
+            Length::Seconds(length_s) => Self {
+                offset_s: offset_s - length_s * count_periods(offset_s - self.offset_s, length_s),
+                ..*self
+            },
+            Length::Months(count, own_first) => {
+                let first = code / OFFSET_RANGE_S % 12;
+                let shift_s = (first - own_first) * MEAN_MONTH_S + offset_s - self.offset_s;
+                let first = first - count * count_periods(shift_s, count * MEAN_MONTH_S);
+                Self { length: Length::Months(count, first), offset_s }
+            }
+        })
     }
 
     /// Returns the number of the period that holds the Unix time `time_s`.
@@ -167,6 +179,25 @@ mod tests {
         assert_eq!(former.locate_period(noon_s), daily.locate_period(noon_s));
         assert_eq!(former.locate_period(noon_s + 12 * 3600) + 1, daily.locate_period(noon_s + 12 * 3600));
         assert_eq!([daily, weekly].map(|other| daily.align_former(other.to_code())), [None; 2]);
+    }
+
+    #[test]
+    fn a_reset_that_moves_across_the_end_of_a_month_or_a_year_happens_once() {
+        // Each time lies between the two resets: 28 February, 30 March, 30 December and 15 April 2027.
+        let march_s = 1_803_859_200;
+        for (earlier, later, between_s) in [
+            ("yearly 02-28 23:58", "yearly 03-01", march_s - 60),
+            ("monthly 28", "monthly 1", march_s + 29 * 86_400),
+            ("yearly 12-28", "yearly 01-02", march_s + 304 * 86_400),
+            ("yearly 04-01", "yearly 05-01", march_s + 45 * 86_400),
+        ] {
+            let [earlier, later] = [earlier, later].map(|text| text.parse::<Recurrence>().unwrap());
+            let count_resets = |former: Recurrence, present: Recurrence| {
+                let former = present.align_former(former.to_code()).unwrap();
+                present.locate_period(between_s + 20 * 86_400) - former.locate_period(between_s)
+            };
+            assert_eq!([count_resets(earlier, later), count_resets(later, earlier)], [0, 1], "{earlier:?}");
+        }
     }
 
     #[test]
