@@ -14,8 +14,11 @@ use crate::types::{Problem, StatusReport, UpgradeReport};
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The problems that a device reports, and their meanings. The others concern the whole mesh, or show in its links.
-const REPORTED_PROBLEMS: [(&str, &str); 22] = [
+const REPORTED_PROBLEMS: [(&str, &str); 25] = [
     ("write_failed", "its data directory cannot be written"),
+    ("archive_unwritable", "its archive files cannot be written"),
+    ("message_too_long", "it cannot send a message for its length"),
+    ("command_refused", "it has stored an operator command that no round will take"),
     ("storage_damaged", "its stored state was damaged at the start"),
     ("update_failed", "it cannot switch to the new manifest"),
     ("manifest_not_stored", "its manifest is only in memory"),

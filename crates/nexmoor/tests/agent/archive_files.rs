@@ -83,6 +83,14 @@ async fn an_archive_that_fails_or_blocks_delays_no_round() {
         assert_settled(&agent.wait_for_fresh_answer().await, 0.25, 1);
         let problems = agent.client.get_status().await.unwrap().problems;
         assert_eq!(problems.iter().any(|problem| problem.code == "archive_unwritable"), !is_blocking);
+        let start = Instant::now();
+        while !is_blocking
+            && let report = agent.client.get_device_health("0", TIMEOUT).await.unwrap()
+            && !report.problems.iter().any(|code| code == "archive_unwritable")
+        {
+            assert!(start.elapsed() < TIMEOUT, "the health report omits the problem: {report:?}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
         assert!(agent.terminate_process().success());
     }
 }
