@@ -81,6 +81,7 @@ fn build_config(plan: &Plan, node: NodeId, corrupt_nodes: &[NodeId]) -> AgentCon
         mesh: plan.mesh.clone(),
         signed_manifest: plan.signed_manifest.clone(),
         stages: plan.stages.clone(),
+        registry: nexmoor_processors::build_registry(),
         node,
         keys: plan.device_keys[node.to_index()].clone(),
         stored_state: None,

@@ -65,7 +65,7 @@ Five losses remained after the above, and all had one shape: the state before a 
 | Charge each device its maximum. | Rejected. It is wrong for good, by up to a cycle of the largest demand, and means nothing for a head. |
 | Write the state before any share leaves a site. | Rejected. It puts a durable write on the critical path, and helps neither a lost region nor a round that only some regions have finished. |
 | Replay under the old manifest. | Rejected. It is exact in every case, but the core cannot build stages, and a replaced or wiped deriver lacks that manifest. A timeout would then choose between replay and loss. |
-| **Replay under the new manifest.** | Built. It is a pure function of the plan and the tables, as every derivation is. The council reports about 10 bytes for each parameter and 20 for each region, and only in an epoch or before a save. |
+| **Replay under the new manifest.** | Built, and [later replaced](#the-rounds-own-manifest). It is a pure function of the plan and the tables, as every derivation is. The council reports about 10 bytes for each parameter and 20 for each region, and only in an epoch or before a save. |
 
 I had rejected "recompute the round in the log migration" because it needs the old manifest. It needs only the old parameters' defaults, which the stored index now has. Devices, fields and parameters already translate by key and name.
 The first run matched the central solver in all five scripted cases. A plan that changes the stages makes the replay an estimate, and nothing on a disk says whether it does, so every replay waits for the confirmation.
@@ -75,9 +75,38 @@ The replay omits the stages that a provisional state omits. Its members therefor
 A throwaway test then cut the mesh 0 to 3 s after a decision, started an epoch, and often did both again in the next binding round, with blackouts and new regions. All 24 seeds on 18 to 60 devices matched the solver.
 Reading found two faults that it did not: a state whose reset a later plan had withdrawn was not replayed, and a cycle number that the new schedule lacks would have made an honest report invalid.
 
-**How far back.** Only the state that the last known round has read may stand in. "Any whole earlier state" would let a site member that was off for a month refill the allotments by a month, behind a confirmation that shows no date. The ledger's values are better then, so that state stays lost.
+**How far back.** Only the state that the last known round has read may stand in. "Any whole earlier state" would let a site member that was off for a month refill the allotments by a month, behind a confirmation that shows no date. Such a state is now [an estimate](#where-no-disk-has-the-truth).
 
 **A wrong guess.** I took a backup to be at most one decision behind. In fact each decision deleted it before its successor was fetched, so it was often absent altogether. It now stays until that arrives.
 
 **Not fixed.** A suspension alone does not continue a region whose sites are gone and whose backup is outdated. The running log would have to replace a decided table by an older one, which breaks T1 without the operator's word that those devices are stopped. The epoch has that word, and the status names it.
 Nor do later roots finish a round whose own roots are gone, since a ledger verifies each phase by the round's configuration. An epoch replays that round too.
+
+## The round's own manifest
+
+A model tester showed that the replay under the new manifest [settled 1,480 bounds off](../bugs/state/replay_omits_retired_devices.md) once the epoch retired devices. The confirmation does not help, since it shows nothing of that.
+
+| option | result |
+| --- | --- |
+| Refuse such a plan while a round is unsaved. | The operator's agent may be cut off, or the round may begin after the check. |
+| Compare a hash of the devices and stages, and mark any difference as an estimate. | Safe, but it discards what the disks hold, and a derived setting changes the hash. |
+| Let a site member finish the round alone before it switches. | Only in a mesh of one region does it have all inputs. |
+| **Replay under the old manifest.** | Built. |
+
+Both of my reasons against it had lapsed. The archive now keeps the last three manifests on every disk, and the driver only has to pass its registry. No timeout chooses either: each report lists the manifests that its device holds, and the selection plans a replay unless those show that two sites of some region cannot sign it.
+The translation of the round's parameters and devices is gone, since a report now has the header as it was decided.
+
+I first let every site member describe the round. The log migration holds all reports, and the council votes on that one message, so it should not grow for a case that is so rare. They now do so only if the council has lost its quorum, and otherwise state only the round's number.
+
+## Where no disk has the truth
+
+If a region's inputs of a known round are gone, nobody can compute its shares, and the ledger may lack them too.
+
+| option | result |
+| --- | --- |
+| Add the largest possible error to `error_bound`. | One cycle's pumping exceeds the tolerance by far, and never decays in a closed basin or a yearly allotment. The operator would have to type the values in. |
+| Lose the state. | The operator types in the same estimate, from a ledger. |
+| Cover it by `--keep-values`. | That was the bug: every epoch with lost devices needs that option, so it tells nothing. |
+| **Store it as an estimate, which a plan must accept by name.** | Built, from the existing consent to losses. It also lets any older backup stand in, since the answers now show its date. |
+
+No round binds on an estimate. An aquifer that waited while the allocation went on would miss that pumping.

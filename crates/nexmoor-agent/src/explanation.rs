@@ -54,7 +54,8 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         Reason::StateLost => (
             "The state that this stage reads is lost, as after the loss of every disk that held a region's part, or a failure of the stage.",
             "Write the current state into the initial values of the stage that the detail names, raise its state_version, \
-             and run `nexmoor plan` and `nexmoor update-manifest`.",
+             and run `nexmoor plan` and `nexmoor update-manifest`. If the detail says that the state is an estimate, \
+             `nexmoor plan --accept-loss exact_state` continues from that instead.",
         ),
         Reason::ClockBehindState => (
             "The clocks have stepped back behind the time of a stored state. Either they are behind now, or they were ahead.",

@@ -572,6 +572,7 @@ impl Fleet {
             mesh,
             signed_manifest: signed,
             stages,
+            registry: self.registry.clone(),
             node,
             keys,
             stored_state: None,

@@ -53,6 +53,7 @@ fn deliver_bytes(plan: &Plan, bytes: Vec<u8>) -> usize {
         mesh: plan.mesh.clone(),
         signed_manifest: plan.signed_manifest.clone(),
         stages: plan.stages.clone(),
+        registry: nexmoor_processors::build_registry(),
         node: RECEIVER,
         keys: plan.device_keys[RECEIVER.to_index()].clone(),
         stored_state: None,

@@ -23,6 +23,13 @@ pub(crate) fn is_current_ballot(runtime: &mut Runtime, statement: Digest) -> boo
     runtime.rpc.get_call(Topic::Ballot).is_some_and(|call| call.get_id() == statement)
 }
 
+/// Returns whether `lock` would charge a state for a cycle that has ended.
+fn is_lock_expired(runtime: &Runtime, lock: &Certificate<Ballot>) -> bool {
+    let (environment, cycle) = (&runtime.environment, lock.content.proposal.get_binding_cycle());
+    environment.mesh.get_manifest().workflow.has_state()
+        && cycle.is_some_and(|cycle| cycle < environment.get_cycle_position().cycle)
+}
+
 fn count_timeouts(runtime: &mut Runtime) -> Option<u32> {
     runtime.rpc.get_call(Topic::Ballot).map(|call| call.get_timeout_count())
 }
@@ -52,7 +59,9 @@ pub(crate) fn handle_refusal(
             && lock.content.proposal.round == candidate.get_proposal().round
             && verify_lock(runtime, lock)
     })?;
-    proposer.handle_event(Event::Proposed(Justification::Locked(lock.clone())));
+    if !(is_lock_expired(runtime, lock) && proposer.defer_lock(lock, Some(member))) {
+        proposer.handle_event(Event::Proposed(Justification::Locked(lock.clone())));
+    }
     Some(())
 }
 
@@ -85,6 +94,12 @@ pub(crate) fn poll_decision(
 ) -> Option<Certified<Ballot>> {
     let configuration = &runtime.get_configuration();
     loop {
+        if let Some(Justification::Locked(lock)) = proposer.get_candidate()
+            && is_lock_expired(runtime, &lock)
+            && proposer.defer_lock(&lock, None)
+        {
+            runtime.environment.request_pass();
+        }
         let context = Context { configuration, has_turn, view_time, timeout_count: count_timeouts(runtime) };
         let (ballot, request) = proposer.poll_ballot(&mut runtime.environment, &context)?;
         let mut threshold = order_voters(runtime);

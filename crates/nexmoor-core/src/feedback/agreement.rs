@@ -1,11 +1,13 @@
 //! Combines the regions' states into what a round reads.
 
 use alloc::format;
+use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::environment::Environment;
+use crate::manifest::Loss;
 use crate::stage::StageError;
-use crate::wire::{RoundHeader, StateHeader, StateStatus};
+use crate::wire::{RoundHeader, StateEstimate, StateHeader, StateStatus};
 use crate::{Reason, Round, ZoneId};
 
 /// Returns the state of a round that must read the binding `round`, and the regions whose tables lack that round.
@@ -40,7 +42,19 @@ pub(crate) fn agree_on_state(
     )
 }
 
-/// Returns why the stage at `stage_index` lacks a state that it reads in the round of `header`.
+fn describe_estimate(environment: &Environment, estimate: StateEstimate) -> String {
+    let get_end_s =
+        |cycle: u64| environment.mesh.get_policy().get_cycle_start(cycle.saturating_add(1)).as_secs();
+    let start =
+        estimate.exact_cycle.map_or("its start".into(), |cycle| format!("Unix time {}", get_end_s(cycle)));
+    format!(
+        "the state since {start} is an estimate; set it, or plan with --accept-loss {}",
+        Loss::EXACT_STATE
+    )
+}
+
+/// Returns why the stage at `stage_index` lacks a state that it reads in the round of `header`. An estimate stops every
+/// stage, since it could not include their results.
 pub(crate) fn find_state_error(
     environment: &Environment,
     header: &RoundHeader,
@@ -48,11 +62,17 @@ pub(crate) fn find_state_error(
 ) -> Option<StageError> {
     let (workflow, statuses) = (&environment.mesh.get_manifest().workflow, &header.state.statuses);
     statuses.first()?;
+    if let Some(estimate) = header.state.find_estimate() {
+        return Some(StageError::new(Reason::StateLost, describe_estimate(environment, estimate)));
+    }
     let own = environment.stages[stage_index].get_state().map(|_| stage_index);
     own.into_iter().chain(workflow.list_previous_indexes(&workflow.stages[stage_index])).find_map(|index| {
         let name = &workflow.stages[index].name;
         match statuses.get(index)? {
-            StateStatus::Initial | StateStatus::After(_) | StateStatus::Timed(_) => None,
+            StateStatus::Initial
+            | StateStatus::After(_)
+            | StateStatus::Timed(_)
+            | StateStatus::Estimated(_) => None,
             StateStatus::Pending => Some(StageError::new(
                 Reason::StatePending,
                 format!(

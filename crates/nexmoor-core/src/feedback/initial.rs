@@ -78,7 +78,7 @@ pub(super) fn create_series(environment: &Environment, stage_index: usize, regio
     }
 }
 
-pub(super) fn create_state(environment: &Environment, region: ZoneId) -> RegionState {
+pub(crate) fn create_state(environment: &Environment, region: ZoneId) -> RegionState {
     let stages = environment.mesh.get_manifest().workflow.list_state_histories();
     let series = stages.map(|(stage_index, _)| create_series(environment, stage_index, region));
     RegionState { round: Round(0), series: series.collect() }

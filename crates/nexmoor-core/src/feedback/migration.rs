@@ -8,8 +8,8 @@ use alloc::vec::Vec;
 use super::initial::create_series;
 use super::{Elements, RegionState, Series};
 use crate::environment::Environment;
-use crate::manifest::StateHistory;
-use crate::wire::StateStatus;
+use crate::manifest::{Loss, StateHistory};
+use crate::wire::{StateEstimate, StateStatus};
 use crate::{Manifest, Round, ZoneId};
 
 /// The states of the earlier log, which include the same binding rounds.
@@ -22,6 +22,10 @@ pub(crate) struct StateSources<'a> {
     pub is_diverged: bool,
     /// Tables of the first manifest have no state before its first binding round, nor have those of a stateless workflow.
     pub states: Vec<&'a RegionState>,
+    /// [`StatePlan::is_estimate`](crate::wire::StatePlan::is_estimate). Only then may `states` include different rounds.
+    pub is_estimate: bool,
+    /// [`StateEstimate::exact_cycle`].
+    pub exact_cycle: Option<u64>,
 }
 
 /// Moves the elements of `earlier` to the devices of `series` that hold their keys now. Returns whether `earlier` has
@@ -79,7 +83,7 @@ pub(crate) fn derive_state(
         let (spec, mut series) =
             (&manifest.workflow.stages[stage_index], create_series(environment, stage_index, region));
         let lost = Series::new(spec, StateStatus::Lost, Vec::new());
-        let StateSources { log_version, is_same_region, is_diverged, states } = match sources {
+        let sources @ StateSources { log_version, is_same_region, is_diverged, states, .. } = match sources {
             _ if history.first_manifest == manifest.version => return series,
             None => return lost,
             Some(sources) => sources,
@@ -95,27 +99,48 @@ pub(crate) fn derive_state(
             return lost;
         }
         if let Some(same) = earlier.first().filter(|_| *is_same_region) {
-            return Series::clone(same);
+            return Series { status: derive_status(manifest, sources, same.status), ..Series::clone(same) };
         }
         let has_all_keys = move_elements(environment, (stage_index, region), &earlier, &mut series);
         if expects_all_keys && !has_all_keys {
             return lost;
         }
-        let mut statuses = earlier.iter().map(|series| series.status);
-        Series {
-            status: statuses.find(|status| *status != StateStatus::Initial).unwrap_or_default(),
-            ..series
+        // A state that has begun since that log includes none of its rounds.
+        if earlier.is_empty() && spec.find_oldest_continued_manifest() > Some(*log_version) {
+            return series;
         }
+        let statuses = earlier.iter().map(|series| series.status);
+        let latest = statuses.max_by_key(|status| {
+            (*status != StateStatus::Initial, status.get_time().map(|time| time.get_latest_cycle()))
+        });
+        Series { status: derive_status(manifest, sources, latest.unwrap_or_default()), ..series }
     };
     let series = Vec::from_iter(manifest.workflow.list_state_histories().map(derive_series));
     (!series.is_empty()).then_some(RegionState { round: Round(0), series })
 }
 
-/// Returns `state` at the operator's time, if `manifest` tells that. An epoch starts in the cycle after its plan.
-pub(crate) fn confirm_clocks(manifest: &Manifest, mut state: RegionState) -> RegionState {
-    if let Some(epoch) = manifest.lineage.epoch.filter(|_| manifest.starts_epoch()) {
-        let cycle = manifest.workflow.policy.locate_cycle(epoch.start_time).0.saturating_sub(1);
-        state.series.iter_mut().for_each(|series| series.status = series.status.confirm_clocks(cycle));
+/// Returns what the `earlier` status of `sources` becomes under `manifest`, which may accept an estimate and tell the time.
+fn derive_status(manifest: &Manifest, sources: &StateSources<'_>, earlier: StateStatus) -> StateStatus {
+    let &StateSources { log_version, is_estimate, exact_cycle, .. } = sources;
+    let estimate = (earlier.get_estimate()).or(is_estimate.then(|| StateEstimate {
+        log_version,
+        exact_cycle,
+        time: earlier.get_time(),
+    }));
+    let mut status =
+        estimate.map_or(earlier, |estimate| estimate.time.map_or(StateStatus::Initial, StateStatus::Timed));
+    if !manifest.workflow.policy.has_timed_state() {
+        status = status.get_cycle().map_or(status, StateStatus::After);
     }
-    state
+    // An epoch starts in the cycle after its plan.
+    if let Some(epoch) = manifest.lineage.epoch.filter(|_| manifest.starts_epoch()) {
+        status = status
+            .confirm_clocks(manifest.workflow.policy.locate_cycle(epoch.start_time).0.saturating_sub(1));
+    }
+    let ancestry = &manifest.lineage.ancestry;
+    estimate
+        .filter(|estimate| !ancestry.has_accepted_since(Loss::EXACT_STATE, estimate.log_version))
+        .map_or(status, |estimate| {
+            StateStatus::Estimated(StateEstimate { time: status.get_time(), ..estimate })
+        })
 }

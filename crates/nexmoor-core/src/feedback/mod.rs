@@ -18,9 +18,9 @@ use serde::Serialize;
 pub(crate) use self::agreement::{agree_on_state, find_state_error};
 pub(crate) use self::codec::{decode_states, encode_states};
 pub(crate) use self::delivery::{decode_device_values, encode_device_values};
-pub(crate) use self::initial::label_values;
 pub use self::initial::{compute_layout_hash, list_initial_elements};
-pub(crate) use self::migration::{StateSources, confirm_clocks, derive_state};
+pub(crate) use self::initial::{create_state, label_values};
+pub(crate) use self::migration::{StateSources, derive_state};
 use crate::environment::Environment;
 use crate::manifest::StageSpec;
 use crate::stage::{StageValues, StoredValues};
@@ -76,6 +76,11 @@ impl RegionState {
             .find(|series| series.stage == spec.name && spec.continues_series(series.first_manifest))
     }
 
+    /// Returns the latest cycle whose binding round has changed the state.
+    pub(crate) fn find_latest_cycle(&self) -> Option<u64> {
+        self.series.iter().filter_map(|series| Some(series.status.get_time()?.get_latest_cycle())).max()
+    }
+
     /// Returns what a summary states.
     pub(crate) fn build_header(&self, environment: &Environment) -> StateHeader {
         let get_status = |spec: &StageSpec| match self.find_series(spec) {
@@ -127,6 +132,6 @@ pub(crate) fn read_state(
     let is_initial =
         round.is_none_or(|round| round == Round(0)) && !manifest.has_earlier_log() && !table.is_replacement();
     Some(stored.cloned().unwrap_or_else(|| {
-        Arc::new(if is_initial { initial::create_state(environment, region) } else { RegionState::default() })
+        Arc::new(if is_initial { create_state(environment, region) } else { RegionState::default() })
     }))
 }

@@ -8,8 +8,9 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::environment::Environment;
-use crate::feedback::{RegionState, StateSources, confirm_clocks, derive_state};
-use crate::pipeline::replay_next_state;
+use crate::feedback::{RegionState, StateSources, create_state, derive_state};
+use crate::manifest::SignedManifest;
+use crate::pipeline::replay_next_states;
 use crate::table::{Entry, EntryInput, Table};
 use crate::wire::{
     Agreement, Boot, CarriedTable, Copies, DerivationPlan, RecordVersion, ReplayPlan, StatePlan,
@@ -27,10 +28,7 @@ pub(super) fn is_plan_bounded(mesh: &Mesh, plan: &DerivationPlan) -> bool {
         copies.map(|copies| copies.tables.len().max(1)).sum::<usize>()
     };
     plan.locations.iter().all(|(_, holders)| holders.is_within(mesh) && holders.get_count() <= MAX_COPY_COUNT)
-        && plan.state.as_ref().is_none_or(|state| {
-            state.list_table_ids().count() <= MAX_COPY_COUNT
-                && state.replay.as_ref().is_none_or(|replay| replay.binding.is_well_formed(mesh))
-        })
+        && plan.state.as_ref().is_none_or(|state| state.list_table_ids().count() <= MAX_COPY_COUNT)
         && mesh.get_zone_nodes(plan.region).iter().all(|node| count_copies(node) <= MAX_COPY_COUNT)
 }
 
@@ -135,35 +133,48 @@ fn list_replayed_inputs(
     mesh.get_nodes().map(find_input).collect()
 }
 
-/// Returns the first state of the region of `plan`, or `None` if the workflow has none. Its tables must be in `tables`.
+/// Returns the state of each region of `former` after the replay of `plan`, or `None` if that is no round of `former`.
+fn replay_round(
+    environment: &Environment,
+    plan: &StatePlan,
+    tables: &BTreeMap<Digest, Arc<CarriedTable>>,
+    former: &SignedManifest,
+) -> Option<Vec<RegionState>> {
+    let (replay, mesh) = (plan.replay.as_ref()?, Arc::new(Mesh::new(former.to_manifest().ok()?).ok()?));
+    (replay.binding.is_well_formed(&mesh) && plan.tables.len() == mesh.get_regions().len()).then_some(())?;
+    let environment = Environment::for_observer(mesh.clone(), environment.registry.build_stages(&mesh).ok()?);
+    // The tables of the first manifest begin without a state.
+    let states = mesh.get_regions().iter().zip(&plan.tables).map(|(region, id)| {
+        let stored = tables[id].table.get_states().last().cloned();
+        (*region, stored.unwrap_or_else(|| Arc::new(create_state(&environment, *region))))
+    });
+    let inputs = list_replayed_inputs(&mesh, replay, tables);
+    Some(replay_next_states(&environment, &replay.binding.header, &inputs, states.collect()))
+}
+
+/// Returns the first state of the region of `plan`, or `None` if the workflow has none. Its tables must be in `tables`, and
+/// `former` must be the manifest of its replay.
 pub(super) fn derive_first_state(
     environment: &Environment,
     plan: &DerivationPlan,
     tables: &BTreeMap<Digest, Arc<CarriedTable>>,
+    former: Option<&SignedManifest>,
 ) -> Option<RegionState> {
-    let sources = plan.state.as_ref().map(|state| {
-        let &StatePlan { log_version, is_same_region, is_diverged, tables: ref ids, .. } = state;
-        let states = ids.iter().filter_map(|id| Some(&**tables[id].table.get_states().last()?)).collect();
-        StateSources { log_version, is_same_region, is_diverged, states }
-    });
-    let derive_region = |region| derive_state(environment, region, sources.as_ref());
-    let mut state = derive_region(plan.region)?;
-    if let Some((replay, sources)) =
-        plan.state.as_ref().and_then(|state| state.replay.as_ref()).zip(sources.as_ref())
-    {
-        let inputs = list_replayed_inputs(&environment.mesh, replay, tables);
-        let next = replay_next_state(environment, &replay.binding, &inputs, derive_region, plan.region)?;
-        // A state that has begun since that round does not include it.
-        let workflow = &environment.mesh.get_manifest().workflow;
-        for ((series, next), (index, _)) in
-            state.series.iter_mut().zip(next.series).zip(workflow.list_state_histories())
-        {
-            if workflow.stages[index].find_oldest_continued_manifest() <= Some(sources.log_version) {
-                *series = next;
-            }
-        }
-    }
-    Some(confirm_clocks(environment.mesh.get_manifest(), state))
+    let Some(state) = &plan.state else { return derive_state(environment, plan.region, None) };
+    let &StatePlan { log_version, is_same_region, is_diverged, tables: ref ids, .. } = state;
+    let stored = || ids.iter().map(|id| tables[id].table.get_states().last().map(Arc::as_ref));
+    let replayed = former.and_then(|former| replay_round(environment, state, tables, former));
+    let sources = StateSources {
+        log_version,
+        is_same_region,
+        is_diverged,
+        states: replayed
+            .as_ref()
+            .map_or_else(|| stored().flatten().collect(), |states| states.iter().collect()),
+        is_estimate: state.is_estimate || state.replay.is_some() != replayed.is_some(),
+        exact_cycle: stored().map(|state| state?.find_latest_cycle()).min().flatten(),
+    };
+    derive_state(environment, plan.region, Some(&sources))
 }
 
 /// Returns the table of `plan`, or `None` if one of its tables is not in `tables`. The plan's region must be valid.

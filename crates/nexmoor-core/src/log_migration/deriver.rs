@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use super::derivation::{derive_first_state, derive_table, is_plan_bounded};
 use super::publish_request;
 use crate::crypto::Digest;
-use crate::manifest::Sites;
+use crate::manifest::{SignedManifest, Sites};
 use crate::rpc::Topic;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::storage::EarlierLog;
@@ -45,6 +45,8 @@ pub(super) struct Deriver {
     /// The earlier tables on this disk, and those that the jobs have fetched.
     tables: BTreeMap<Digest, Arc<CarriedTable>>,
     own_ids: Vec<Digest>,
+    /// The manifests of the earlier logs that this device holds, by digest.
+    pub former_manifests: BTreeMap<Digest, Arc<SignedManifest>>,
     /// The latest request of each key.
     jobs: BTreeMap<JobKey, Job>,
     /// The sites with the reserve, of each region that has asked this device although it is in no planned site.
@@ -60,6 +62,7 @@ impl Deriver {
         Self {
             own_ids: tables.keys().copied().collect(),
             tables,
+            former_manifests: BTreeMap::new(),
             jobs: BTreeMap::new(),
             extended_sites: BTreeMap::new(),
         }
@@ -120,6 +123,9 @@ impl Deriver {
             if is_leading { requester == *proposer } else { threshold.members.contains(&requester) }
         };
         let Some(threshold) = threshold.filter(is_authorized) else { return };
+        if plan.find_replayed_manifest().is_some_and(|digest| !self.former_manifests.contains_key(&digest)) {
+            return runtime.send_confirmation(requester, header.statement, ConfirmationStatus::Unable);
+        }
         let key = JobKey { is_leading, region: plan.region, requester, proposer: *proposer };
         let previous = self
             .jobs
@@ -138,7 +144,9 @@ impl Deriver {
     pub fn advance_jobs(&mut self, runtime: &mut Runtime) {
         for (key, job) in self.jobs.iter_mut().filter(|(_, job)| !job.is_finished) {
             if job.derivation.is_none() {
-                job.store_table(runtime, *key, &self.tables);
+                let digest = job.request.content.plan.find_replayed_manifest();
+                let former = digest.and_then(|digest| self.former_manifests.get(&digest));
+                job.store_table(runtime, *key, &self.tables, former.map(Arc::as_ref));
             }
             job.send_answer(runtime, *key);
         }
@@ -146,12 +154,13 @@ impl Deriver {
 }
 
 impl Job {
-    /// Fetches what `tables` lacks, and then derives the table and stores it.
+    /// Fetches what `tables` lacks, and then derives the table and stores it. `former` is the manifest of the plan's replay.
     fn store_table(
         &mut self,
         runtime: &mut Runtime,
         key: JobKey,
         tables: &BTreeMap<Digest, Arc<CarriedTable>>,
+        former: Option<&SignedManifest>,
     ) {
         let (mesh, node, plan) =
             (runtime.environment.mesh.clone(), runtime.environment.node, &self.request.content.plan);
@@ -163,7 +172,7 @@ impl Job {
             publish_request(runtime, Topic::Fetch(*id), *id, Audience::Any, request, holders);
         }
         let Some(mut table) = derive_table(&mesh, plan, tables) else { return };
-        if let Some(state) = derive_first_state(&runtime.environment, plan, tables) {
+        if let Some(state) = derive_first_state(&runtime.environment, plan, tables, former) {
             table = table.add_state(&Arc::new(state));
         }
         let derivation = Derivation { plan: plan.compute_digest(), table: table.get_digest() };

@@ -27,6 +27,7 @@ pub(crate) use self::proposal::{REQUIRED_SITE_COUNT, verify_log_migration};
 use self::report::build_report;
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
+use crate::archive::Archive;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::rpc::{Call, OutboundRequest, RetryPolicy, Topic};
@@ -84,6 +85,17 @@ impl LogMigrationRoles {
         }
     }
 
+    /// Takes the manifest of each earlier log from `archive`, which the driver restores after the start.
+    pub fn set_former_manifests(&mut self, runtime: &Runtime, archive: &Archive) {
+        let has_state = runtime.environment.mesh.get_manifest().workflow.has_state();
+        let logs = runtime.get_member_state().earlier_logs.iter().filter(|_| has_state);
+        self.deriver.former_manifests = logs
+            .filter_map(|log| {
+                Some((log.index.digest, archive.find_manifest(log.index.version.into())?.clone()))
+            })
+            .collect();
+    }
+
     pub fn list_awaited_devices(&self) -> Vec<NodeId> {
         self.collector.list_awaited_devices()
     }
@@ -107,6 +119,8 @@ impl LogMigrationRoles {
             .earlier_ballot
             .clone()
             .filter(|_| report.latest.is_some() && !is_lock_void);
+        report.former_manifests =
+            self.deriver.former_manifests.keys().map(|digest| digest.to_prefix()).collect();
         report.latest_change = runtime.get_device_state().commands.get_latest_change();
         if report.has_unlogged_state {
             let Environment { mesh, verifier, .. } = &runtime.environment;

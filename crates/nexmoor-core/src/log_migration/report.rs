@@ -9,11 +9,11 @@ use alloc::vec::Vec;
 
 use super::operator_values::convert_values;
 use crate::ids::collect_unique_ids;
-use crate::manifest::{KeyPrefix, ParameterField};
+use crate::manifest::KeyPrefix;
 use crate::storage::{EarlierLog, MemberState};
 use crate::wire::{
-    BindingRound, CarriedTable, Checkpoint, FormerCommittee, HeldState, NodeSet, Proposal, Report, Source,
-    StateVersion, UsedCycles,
+    CarriedTable, Checkpoint, FormerCommittee, HeldState, NodeSet, Proposal, Report, Source, StateVersion,
+    UsedCycles,
 };
 use crate::{Mesh, NodeId, Round};
 
@@ -69,20 +69,6 @@ impl<'a> Translation<'a> {
             (clock_s.unwrap_or(0).saturating_sub(*since_s), self.convert_nodes(devices))
         };
         absences.iter().map(convert_group).filter(|(_, devices)| !devices.is_empty()).collect()
-    }
-
-    fn convert_binding_round(&self, binding: &BindingRound) -> BindingRound {
-        let convert_parameter = |field: &ParameterField| {
-            let position = self.log.index.parameter_names.iter().position(|name| *name == field.name)?;
-            binding.parameters.get(position)?.filter(|value| Some(*value) != field.default)
-        };
-        BindingRound {
-            excluded: self.convert_nodes(&binding.excluded),
-            suspended: self.convert_nodes(&binding.suspended),
-            dropped: self.convert_nodes(&binding.dropped),
-            parameters: self.mesh.get_manifest().workflow.parameters.iter().map(convert_parameter).collect(),
-            ..*binding
-        }
     }
 
     fn convert_checkpoint(&self, checkpoint: &Checkpoint) -> Arc<Checkpoint> {
@@ -149,9 +135,13 @@ fn find_min_state_version(member: &MemberState, states: &[HeldState]) -> StateVe
     let first_versions =
         logs.map(|log| StateVersion { log_version: log.index.version, ..Default::default() });
     let held_versions = states.iter().map(|held| StateVersion { has_iterations: false, ..held.version });
-    let versions =
-        first_versions.chain(held_versions).chain(binding_round.map(StateVersion::from_binding_round));
-    versions.max().unwrap_or_default()
+    // A site member has no ballot, and may be the only one left that knows the round.
+    let described_rounds = member.earlier_logs.iter().flat_map(|log| &log.binding_rounds);
+    let decided_rounds = described_rounds
+        .map(|(binding, _)| binding.header.round)
+        .filter(|round| *round < get_next_round(member));
+    let round_versions = decided_rounds.chain(binding_round).map(StateVersion::from_binding_round);
+    first_versions.chain(held_versions).chain(round_versions).max().unwrap_or_default()
 }
 
 /// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names. With `is_lock_void`, its
@@ -199,14 +189,13 @@ pub(super) fn build_report(
         log.has_begun() && ancestry.find_ancestor(log.index.version, log.index.digest) == Some(false)
     };
     let may_lack_state = is_recovery || checkpoints.iter().any(|checkpoint| !checkpoint.has_all_tables());
-    let binding_rounds = stateful_logs.clone().filter(|_| may_lack_state).flat_map(|log| {
-        let translation = Translation::new(mesh, log, &nodes_by_key);
-        let rounds = log.binding_rounds.iter();
-        rounds.map(move |(binding, tables)| (translation.convert_binding_round(binding), tables.clone()))
-    });
+    // Every report is part of the log migration, so other devices describe a round only if the council may be unable to.
+    let has_council = councils.iter().any(|council| council.members.get_count() >= council.quorum.into());
+    let describes_rounds = |log: &&EarlierLog| may_lack_state && (log.index.has_all_regions || !has_council);
+    let binding_rounds = stateful_logs.clone().filter(describes_rounds).flat_map(|log| &log.binding_rounds);
     let report = Report {
-        // A stolen key may have chosen cycle numbers that the running schedule lacks.
-        binding_rounds: binding_rounds.filter(|(binding, _)| binding.is_well_formed(mesh)).collect(),
+        binding_rounds: binding_rounds.cloned().collect(),
+        former_manifests: Vec::new(),
         node,
         // A start of the running manifest says nothing about the votes in the earlier logs.
         complete_from: member

@@ -135,7 +135,7 @@ impl<'a> ReportSet<'a> {
 
     /// Returns the endorsers, the first council and the devices that `mention_count` reports name, except lost ones. In a
     /// recovery no council member may remain to name the earlier sites, so the planned ones are added, whose reports name
-    /// those of their regions.
+    /// those of their regions. Those also say whether they can replay a round.
     pub(super) fn list_named_devices(&self, mention_count: usize) -> NodeSet {
         let list_mentions = |report: &&Report| {
             let councils = report.councils.iter().map(|council| &council.members);
@@ -148,7 +148,12 @@ impl<'a> ReportSet<'a> {
             .filter(|equal| equal.len() >= mention_count)
             .map(|equal| equal[0]);
         let Configuration { council, regions, .. } = &**self.mesh.get_first_configuration();
-        let sites = self.starts_epoch().then_some(regions).into_iter().flatten().flat_map(|sites| &sites.0);
+        let may_replay = self.reports.iter().any(|report| !report.binding_rounds.is_empty());
+        let sites = (self.starts_epoch() || may_replay)
+            .then_some(regions)
+            .into_iter()
+            .flatten()
+            .flat_map(|sites| &sites.0);
         named
             .chain(sites.chain([council]).flat_map(|committee| committee.members.iter().copied()))
             .chain(self.get_endorsers().members.iter())
@@ -453,7 +458,7 @@ impl<'a> ReportSet<'a> {
             _ => true,
         };
         sources.clone().all(has_reported).then_some(())?;
-        let plan = select_surviving_state(&self.reports, unsaved_version, witness_count);
+        let plan = select_surviving_state(self.mesh, &self.reports, unsaved_version);
         Some(plan.map_or(StateSelection::None, |plan| StateSelection::Disks(plan, false)))
     }
 

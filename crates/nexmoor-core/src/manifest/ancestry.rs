@@ -58,7 +58,7 @@ impl Ancestry {
     }
 
     /// Returns whether a plan after `version` has accepted the loss `name`.
-    pub(super) fn has_accepted_since(&self, name: &str, version: u32) -> bool {
+    pub(crate) fn has_accepted_since(&self, name: &str, version: u32) -> bool {
         self.accepted_losses.get(name).is_some_and(|accepting_version| *accepting_version > version)
     }
 }

@@ -9,14 +9,13 @@ use super::evaluator::{Evaluator, list_dependent_stages};
 use super::feedback::{FinishedRegion, list_optional_stages};
 use super::reduction::{Details, list_path_details, reduce_tree};
 use super::speculation::finish_regions;
-use super::state_time::observe_time;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::feedback::{RegionState, agree_on_state};
 use crate::input::validate_input;
 use crate::stage::{Payload, Query, StageError, Step, sanitize_result};
 use crate::table::reduce_inputs;
-use crate::wire::{BindingRound, Guess, Membership, ParameterState, RoundHeader, StageState};
+use crate::wire::{Guess, Membership, RoundHeader, StageState, StateStatus, StateVersion};
 use crate::{NodeId, Round, ZoneId};
 
 /// Returns the input of a device that the round counts.
@@ -84,59 +83,49 @@ impl Evaluator {
     }
 }
 
-/// Returns the header with which `binding` reads `states` under the running manifest.
+/// Returns `reported` with the statuses of `states`. Of its own it keeps the steps of the clocks, which no table has.
 fn build_header(
     environment: &Environment,
-    binding: &BindingRound,
-    states: &[(ZoneId, RegionState)],
-    contributor_count: u32,
+    reported: &RoundHeader,
+    states: &[(ZoneId, Arc<RegionState>)],
 ) -> RoundHeader {
     let stages = &environment.mesh.get_manifest().workflow.stages;
     let has_state = Vec::from_iter(stages.iter().map(|stage| stage.find_state_history().is_some()));
     let headers =
         Vec::from_iter(states.iter().map(|(region, state)| (*region, Some(state.build_header(environment)))));
-    let (state, _) = agree_on_state(Round(0), &headers, &[], &has_state);
-    let time = environment.mesh.get_policy().get_cycle_start(binding.cycle);
-    let BindingRound { excluded, suspended, dropped, .. } = binding.clone();
-    RoundHeader {
-        binding_cycle: Some(binding.cycle),
-        membership: Membership { excluded, suspended, dropped, contributor_count, ..Membership::default() },
-        parameters: binding.parameters.iter().map(|value| ParameterState::Known(Round(0), *value)).collect(),
-        state: observe_time(environment, (state, None), time, Some(binding.cycle)),
-        ..RoundHeader::default()
+    let (mut state, _) = agree_on_state(reported.state.round, &headers, &[], &has_state);
+    for (status, reported) in state.statuses.iter_mut().zip(&reported.state.statuses) {
+        if let (Some(mut time), StateStatus::Timed(reported)) = (status.get_time(), reported) {
+            time.backward_step = reported.backward_step;
+            *status = StateStatus::Timed(time);
+        }
     }
+    RoundHeader { state, ..reported.clone() }
 }
 
-/// Returns the state of `region` after `binding`, from each device's element of `inputs` and each region's state before it.
+/// Returns each region's state after the binding round of `header`, from each device's element of `inputs` and the `states`
+/// that it has read.
 ///
 /// As in a site member's provisional state, the optional stages are omitted. So no device solves a whole aquifer, unless that
 /// has a deferred round already.
-pub(crate) fn replay_next_state(
+pub(crate) fn replay_next_states(
     environment: &Environment,
-    binding: &BindingRound,
+    header: &RoundHeader,
     inputs: &[Option<Vec<f64>>],
-    find_state: impl Fn(ZoneId) -> Option<RegionState>,
-    region: ZoneId,
-) -> Option<RegionState> {
-    let mesh = &*environment.mesh;
+    states: Vec<(ZoneId, Arc<RegionState>)>,
+) -> Vec<RegionState> {
+    let (mesh, Membership { excluded, suspended, dropped, .. }) = (&*environment.mesh, &header.membership);
     let get_input = &|node: NodeId| {
-        let is_counted =
-            [&binding.excluded, &binding.suspended, &binding.dropped].iter().all(|set| !set.contains(node));
+        let is_counted = [excluded, suspended, dropped].iter().all(|set| !set.contains(node));
         inputs[node.to_index()]
             .as_deref()
             .filter(|values| is_counted && validate_input(mesh, node, values).is_ok())
     };
-    let states: Vec<_> = mesh
-        .get_regions()
-        .iter()
-        .map(|region| Some((*region, find_state(*region)?)))
-        .collect::<Option<_>>()?;
-    let contributor_count = mesh.get_nodes().filter_map(get_input).count() as u32;
-    let header = Arc::new(build_header(environment, binding, &states, contributor_count));
+    let mut header = build_header(environment, header, &states);
+    header.membership.contributor_count = mesh.get_nodes().filter_map(get_input).count() as u32;
+    let header = Arc::new(header);
     let mut evaluator = Evaluator::new(mesh, header.clone());
-    states
-        .into_iter()
-        .for_each(|(region, state)| evaluator.insert_state(environment, region, Arc::new(state)));
+    states.into_iter().for_each(|(region, state)| evaluator.insert_state(environment, region, state));
     let reductions = Vec::from_iter(mesh.get_regions().iter().map(|region| {
         let members = evaluator.list_bare_members(environment, *region, get_input);
         reduce_inputs(environment, &Guess::default(), *region, &members)
@@ -155,8 +144,9 @@ pub(crate) fn replay_next_state(
     }
     let unfinished = BTreeSet::from_iter(evaluator.list_phases().map(|(index, _)| index));
     let omitted = list_dependent_stages(mesh, |index| unfinished.contains(&index));
-    Some(
-        FinishedRegion { environment, evaluator: &evaluator, region, get_input, omitted }
-            .compute_next_state(Round(0)),
-    )
+    let compute_state = |&region: &ZoneId| {
+        FinishedRegion { environment, evaluator: &evaluator, region, get_input, omitted: omitted.clone() }
+            .compute_next_state(Round(StateVersion::WITHOUT_ITERATIONS))
+    };
+    mesh.get_regions().iter().map(compute_state).collect()
 }

@@ -9,7 +9,7 @@ use super::state_time::{find_clock_error, find_retained_step, has_timed_state};
 use crate::environment::Environment;
 use crate::feedback::{Elements, RegionState, Series, label_values};
 use crate::stage::{FinishedDevice, Payload, StageError, StateTime, Stateful};
-use crate::wire::{RoundHeader, StageState, StateStatus};
+use crate::wire::{RoundHeader, StageState, StateStatus, StateVersion};
 use crate::{NodeId, Reason, Round, ZoneId};
 
 /// One region in a binding round. No stage but the omitted ones may be running, and the cell results must be held.
@@ -149,8 +149,9 @@ impl FinishedRegion<'_> {
         Some(StateTime { deferred_cycle, backward_step: backward_step.or(time.backward_step), ..time })
     }
 
-    /// Returns the state of the stage at `stage_index` after the round, or `None` if it is lost.
-    fn advance_series(&self, stage_index: usize) -> Option<Series> {
+    /// Returns the state of the stage at `stage_index` after the round, or `None` if it is lost. Only a log migration reads a
+    /// state that `is_provisional`.
+    fn advance_series(&self, stage_index: usize, is_provisional: bool) -> Option<Series> {
         let Self { environment, evaluator, region, .. } = self;
         let (spec, cycle) =
             (&environment.mesh.get_manifest().workflow.stages[stage_index], evaluator.header.binding_cycle?);
@@ -167,8 +168,13 @@ impl FinishedRegion<'_> {
                 };
                 StateStatus::Timed(time)
             }
-            (_, Some(_)) if is_omitted => {
-                StateStatus::After(held?.status.get_cycle().unwrap_or(cycle.saturating_sub(1)))
+            (_, Some(stage)) if is_omitted => {
+                let time = StateTime::new(held?.status.get_cycle().unwrap_or(cycle.saturating_sub(1)), 0.0);
+                // The next manifest may have a `numerics_version` that takes the deferred step in its own cycle.
+                match is_provisional && stage.completes_deferred_rounds() {
+                    true => StateStatus::Timed(StateTime { deferred_cycle: Some(cycle), ..time }),
+                    false => StateStatus::After(time.cycle),
+                }
             }
             (StageState::Done(_), _) if !is_omitted => StateStatus::After(cycle),
             (StageState::Failed(_), Some(_)) => return None,
@@ -189,7 +195,7 @@ impl FinishedRegion<'_> {
     pub fn compute_next_state(&self, round: Round) -> RegionState {
         let workflow = &self.environment.mesh.get_manifest().workflow;
         let series = workflow.list_state_histories().map(|(index, _)| {
-            self.advance_series(index)
+            self.advance_series(index, round.0 >= StateVersion::WITHOUT_ITERATIONS)
                 .unwrap_or_else(|| Series::new(&workflow.stages[index], StateStatus::Lost, Vec::new()))
         });
         RegionState { round, series: series.collect() }

@@ -6,9 +6,10 @@ use alloc::format;
 
 use crate::Reason;
 use crate::environment::Environment;
+use crate::runtime::Runtime;
 use crate::stage::{BackwardStep, Context, StageError, StateTime};
 use crate::time::Duration;
-use crate::wire::{RoundHeader, StateHeader, StateStatus};
+use crate::wire::{Proposal, RoundHeader, StateHeader, StateStatus};
 
 /// A site signs a round's time with an error of up to two round timeouts.
 const TIME_ERROR_TIMEOUT_COUNT: u32 = 3;
@@ -20,25 +21,51 @@ pub(super) fn has_timed_state(environment: &Environment, stage_index: usize) -> 
     environment.mesh.get_policy().has_timed_state() && environment.stages[stage_index].get_state().is_some()
 }
 
+fn get_max_time_error(environment: &Environment) -> Duration {
+    environment.timing.get_round_timeout() * TIME_ERROR_TIMEOUT_COUNT
+}
+
+/// Measures steps of the clocks from now on, unless `decided` has read another time, and so lacks a step or an outage.
+pub(crate) fn follow_round_time(environment: &mut Environment, decided: &Proposal) {
+    let (time_s, max_error_s) =
+        (environment.get_mesh_time().as_secs(), get_max_time_error(environment).as_secs());
+    if decided.get_header().is_some_and(|header| header.inputs_fixed_s.abs_diff(time_s) <= max_error_s) {
+        environment.restart_step_measurement();
+    }
+}
+
+/// Returns the forward step that this device has measured since the latest round, if some state waits for a correction.
+pub(super) fn measure_correction_s(runtime: &Runtime) -> Option<u64> {
+    runtime.get_latest_proposal().get_header().filter(|header| header.state.has_backward_step())?;
+    runtime.environment.measure_forward_step_s()
+}
+
+/// Returns whether a round that reads a region at `read_s` could record a backward step that this device's clock lacks.
+pub(crate) fn has_unconfirmed_step(runtime: &Runtime, read_s: u64) -> bool {
+    let (environment, header) = (&runtime.environment, runtime.get_latest_proposal().get_header());
+    let max_error_s = get_max_time_error(environment).as_secs();
+    header.filter(|header| !header.state.statuses.is_empty()).is_some_and(|header| {
+        read_s.saturating_add(max_error_s) < header.inputs_fixed_s
+            && header.inputs_fixed_s <= environment.get_mesh_time().as_secs()
+    })
+}
+
 /// Returns `state` as a round reads it that fixes its inputs at `time`, and may bind `binding_cycle`. `previous` is the
-/// header of the preceding round, which knows of the rounds since the tables' state.
+/// header of the preceding round, which knows of the rounds since the tables' state. The root has measured
+/// `forward_step_s` since that round.
 pub(super) fn observe_time(
     environment: &Environment,
     (mut state, previous): (StateHeader, Option<&RoundHeader>),
     time: Duration,
     binding_cycle: Option<u64>,
+    forward_step_s: u64,
 ) -> StateHeader {
     let policy = environment.mesh.get_policy();
-    let max_time = time + environment.timing.get_round_timeout() * TIME_ERROR_TIMEOUT_COUNT;
+    let max_time = time + get_max_time_error(environment);
     let [cycle, max_cycle] =
         [time, max_time].map(|time| binding_cycle.unwrap_or(policy.locate_cycle(time).0));
     let get_start_us = |cycle| u64::try_from(policy.get_cycle_start(cycle).as_micros()).unwrap_or(u64::MAX);
-    // Running clocks have a round in each period. A step back across two cycle boundaries follows the state's binding
-    // round, so it exceeds a period and a window, and so does its correction.
-    let (window, period) = policy.get_cycle_lengths(cycle);
-    let has_gap = previous.is_some_and(|previous| {
-        time.saturating_sub(Duration::from_secs(previous.inputs_fixed_s)) >= period + window
-    });
+    let stages = &environment.mesh.get_manifest().workflow.stages;
     for (index, status) in state.statuses.iter_mut().enumerate() {
         let Some(stored) = status.get_time().filter(|_| has_timed_state(environment, index)) else {
             continue;
@@ -46,8 +73,17 @@ pub(super) fn observe_time(
         let carried = previous.and_then(|previous| previous.state.statuses.get(index)?.get_time());
         let carried = carried.filter(|carried| carried.get_latest_cycle() == stored.get_latest_cycle());
         let backward_step = carried.unwrap_or(stored).backward_step;
+        // Clocks that precede the stage's plan are behind for certain, so they may also be set during an outage.
+        let plan_time = stages[index].find_state_history().and_then(|history| history.first_time_s);
+        let skipping = backward_step.zip(plan_time).filter(|(step, time_s)| {
+            let earliest_end = policy.get_cycle_start(step.earliest_cycle.saturating_add(1));
+            earliest_end + MAX_PLANNER_CLOCK_ERROR < Duration::from_secs(*time_s)
+                && step.latest_cycle < cycle.saturating_sub(1)
+        });
+        let gap_us = skipping.map_or(0, |(step, _)| get_start_us(cycle) - get_start_us(step.latest_cycle));
+        let step_us = forward_step_s.saturating_mul(1_000_000).max(gap_us);
         let time =
-            StateTime { backward_step, ..stored }.observe_cycle([cycle, max_cycle], has_gap, get_start_us);
+            StateTime { backward_step, ..stored }.observe_cycle([cycle, max_cycle], step_us, get_start_us);
         if time != stored {
             *status = StateStatus::Timed(time);
         }

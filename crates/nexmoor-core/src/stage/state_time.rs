@@ -55,48 +55,48 @@ impl StateTime {
     }
 
     /// Returns the time after a round in `cycle`. By the error of that round's clock, it may be in `max_cycle` instead.
-    /// `get_start_us` returns the Unix time at which a cycle starts. `has_gap` says that the time since the preceding round
-    /// is longer than running clocks explain, which the cycles alone show only if one is skipped.
+    /// `get_start_us` returns the Unix time at which a cycle starts. The clocks have stepped by `forward_step_us` since the
+    /// preceding round. Any further gap may be an outage.
     ///
     /// Only a forward step undoes a backward one. Clocks that run up to the state's time have not been corrected, so the
     /// earlier ones may have been ahead, and the state then includes cycles that never passed.
     pub(crate) fn observe_cycle(
         self,
         [cycle, max_cycle]: [u64; 2],
-        has_gap: bool,
+        forward_step_us: u64,
         get_start_us: impl Fn(u64) -> u64,
     ) -> Self {
         let measure_us = |first: u64, end: u64| get_start_us(end).saturating_sub(get_start_us(first));
         let state_cycle = self.get_latest_cycle();
         let initial = BackwardStep { earliest_cycle: state_cycle, latest_cycle: state_cycle, length_us: 0 };
         let step = self.backward_step.unwrap_or(initial);
-        let advance = cycle.saturating_sub(step.latest_cycle);
         let [former_period_us, period_us] =
             [step.latest_cycle, cycle].map(|cycle| measure_us(cycle, cycle.saturating_add(1)));
         // Both steps are measured between starts of cycles, so an exact correction may fall short by a period of each schedule.
         let margin_us =
             period_us.saturating_add(if former_period_us == period_us { 0 } else { former_period_us });
-        let max_advance_us = measure_us(step.latest_cycle, cycle).saturating_add(if has_gap || advance > 1 {
-            margin_us
-        } else {
-            0
-        });
+        let max_advance_us = match forward_step_us.min(measure_us(step.latest_cycle, cycle)) {
+            0 => former_period_us,
+            step_us => step_us.saturating_add(margin_us),
+        };
         let backward_step = if max_cycle < step.latest_cycle {
             Some(BackwardStep {
                 earliest_cycle: step.earliest_cycle.min(cycle),
                 latest_cycle: cycle,
                 length_us: step.length_us.saturating_add(measure_us(cycle, step.latest_cycle)),
             })
-        } else if step.latest_cycle >= state_cycle || advance == 0 {
+        } else if step.latest_cycle >= state_cycle {
             self.backward_step
         } else if cycle >= state_cycle && max_advance_us >= step.length_us && !step.is_permanent() {
             None
         } else {
             let length_us = match cycle >= state_cycle || step.is_permanent() {
                 true => u64::MAX,
-                false => step.length_us.saturating_sub(measure_us(step.latest_cycle + 1, cycle)),
+                false => step
+                    .length_us
+                    .saturating_sub(forward_step_us.min(measure_us(step.latest_cycle, cycle + 1))),
             };
-            Some(BackwardStep { latest_cycle: cycle, length_us, ..step })
+            Some(BackwardStep { latest_cycle: cycle.max(step.latest_cycle), length_us, ..step })
         };
         Self { backward_step, ..self }
     }
@@ -119,9 +119,13 @@ impl StateTime {
 mod tests {
     use super::*;
 
-    /// Returns whether the clocks contradict a state of cycle 100 after rounds in `cycles`.
+    /// Returns whether the clocks contradict a state of cycle 100 after rounds in `cycles`. A skipped cycle is a step.
     fn has_backward_step(cycles: impl IntoIterator<Item = u64>) -> bool {
-        let observe = |time: StateTime, cycle| time.observe_cycle([cycle; 2], false, |cycle| cycle);
+        let observe = |time: StateTime, cycle: u64| {
+            let latest_cycle = time.backward_step.map_or(time.cycle, |step| step.latest_cycle);
+            let step_us = if cycle > latest_cycle + 1 { cycle - latest_cycle } else { 0 };
+            time.observe_cycle([cycle; 2], step_us, |cycle| cycle)
+        };
         cycles.into_iter().fold(StateTime::new(100, 0.0), observe).backward_step.is_some()
     }
 
@@ -145,6 +149,24 @@ mod tests {
     }
 
     #[test]
+    fn only_the_measured_part_of_a_gap_undoes_a_backward_step() {
+        let time = StateTime::new(100, 0.0).observe_cycle([90; 2], 0, |cycle| cycle);
+        let is_permanent = |step_us| {
+            time.observe_cycle([120; 2], step_us, |cycle| cycle).backward_step.map(|step| step.is_permanent())
+        };
+        assert_eq!([0, 8, 9].map(is_permanent), [Some(true), Some(true), None]);
+    }
+
+    #[test]
+    fn partial_corrections_add_up_whichever_cycle_boundaries_they_cross() {
+        let get_start_us = |cycle| 10 * cycle;
+        let observe =
+            |time: StateTime, (cycle, step_us)| time.observe_cycle([cycle; 2], step_us, get_start_us);
+        let rounds = [(94, 0), (94, 9), (95, 9), (96, 9), (97, 11), (98, 9), (100, 13)];
+        assert_eq!(rounds.into_iter().fold(StateTime::new(100, 0.0), observe).backward_step, None);
+    }
+
+    #[test]
     fn the_correction_of_a_later_step_leaves_a_permanent_one() {
         assert!(has_backward_step((90..120).chain([3, 4, 125])));
     }
@@ -153,9 +175,9 @@ mod tests {
     fn a_confirmation_dates_the_state_from_the_operators_time() {
         let time = StateTime { deferred_cycle: Some(102), ..StateTime::new(100, 1e-9) };
         let expected = StateTime { cycle: 38, deferred_cycle: Some(40), ..time };
-        assert_eq!(time.observe_cycle([38; 2], false, |cycle| cycle).confirm_clocks(40), expected);
+        assert_eq!(time.observe_cycle([38; 2], 0, |cycle| cycle).confirm_clocks(40), expected);
         assert_eq!(
-            [time.observe_cycle([3; 2], false, |cycle| cycle).confirm_clocks(105), time.confirm_clocks(40)],
+            [time.observe_cycle([3; 2], 0, |cycle| cycle).confirm_clocks(105), time.confirm_clocks(40)],
             [time; 2]
         );
         assert!(time.get_absolute_error() >= 1e-9);
@@ -165,8 +187,11 @@ mod tests {
     fn an_exact_correction_undoes_a_step_into_a_schedule_with_a_shorter_period() {
         // Cycles last 1 until cycle 90, and 10 from then on. The clocks are behind by 180 for two of the long cycles.
         let get_start = |cycle: u64| cycle.min(90) + 10 * cycle.saturating_sub(90);
-        let observe = |time: StateTime, cycle| time.observe_cycle([cycle; 2], false, get_start);
+        let observe = |time: StateTime, cycle| time.observe_cycle([cycle; 2], 0, get_start);
         let time = (10..=30).fold(StateTime::new(100, 0.0), observe);
-        assert!(time.backward_step.is_some() && observe(time, 102).backward_step.is_none());
+        assert!(
+            time.backward_step.is_some()
+                && time.observe_cycle([102; 2], 180, get_start).backward_step.is_none()
+        );
     }
 }

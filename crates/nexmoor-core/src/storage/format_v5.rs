@@ -88,7 +88,6 @@ fn convert_index(index: Index) -> ManifestIndex {
         operator_keys: index.operator_keys,
         schedule: index.schedule,
         parameter_names: index.parameter_names,
-        parameter_defaults: Vec::new(),
         first_configuration: index.first_configuration,
         council: index.council,
         regions: index.regions,

@@ -23,6 +23,19 @@ pub enum StateStatus {
     Lost,
     /// [`Self::After`] for a [`Stateful`](crate::stage::Stateful) stage, from `numerics_version` 3 on.
     Timed(StateTime),
+    /// No table has it exactly. No round binds until the operator accepts the estimate or sets the state.
+    Estimated(StateEstimate),
+}
+
+/// A state that a log migration could not derive exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateEstimate {
+    /// The manifest version of the log whose binding rounds it lacks or approximates.
+    pub log_version: u32,
+    /// The latest cycle that every region's elements include exactly, if any.
+    pub exact_cycle: Option<u64>,
+    /// Its time once it is accepted, if a binding round has changed it.
+    pub time: Option<StateTime>,
 }
 
 impl StateStatus {
@@ -36,13 +49,18 @@ impl StateStatus {
         match self {
             Self::After(cycle) => Some(StateTime::new(cycle, 0.0)),
             Self::Timed(time) => Some(time),
-            Self::Initial | Self::Pending | Self::Lost => None,
+            Self::Initial | Self::Pending | Self::Lost | Self::Estimated(_) => None,
         }
     }
 
     /// Returns the status once the operator has declared that `present_cycle` is the present one.
     pub(crate) fn confirm_clocks(self, present_cycle: u64) -> Self {
         if let Self::Timed(time) = self { Self::Timed(time.confirm_clocks(present_cycle)) } else { self }
+    }
+
+    /// Returns the estimate, unless the state is exact or accepted.
+    pub fn get_estimate(self) -> Option<StateEstimate> {
+        if let Self::Estimated(estimate) = self { Some(estimate) } else { None }
     }
 }
 
@@ -61,6 +79,11 @@ impl StateHeader {
     /// Returns whether the state lacks a binding round, so that the round binds no cycle.
     pub fn is_pending(&self) -> bool {
         self.statuses.contains(&StateStatus::Pending)
+    }
+
+    /// Returns the estimate of the first stage that has one, so that the round binds no cycle.
+    pub fn find_estimate(&self) -> Option<StateEstimate> {
+        self.statuses.iter().find_map(|status| status.get_estimate())
     }
 
     /// Returns whether the clocks contradict the time of some stage's state.

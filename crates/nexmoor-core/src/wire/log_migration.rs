@@ -7,8 +7,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Ballot, Certificate, InputClock, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement,
-    UsedCycles,
+    Ballot, Certificate, InputClock, NodeSet, OperatorValues, Proposal, RoundHeader, Signable, Signed,
+    Statement, UsedCycles,
 };
 use crate::command::VersionedParameter;
 use crate::crypto::Digest;
@@ -138,31 +138,25 @@ pub struct HeldState {
     pub id: Digest,
 }
 
-/// What the stages of a binding round have read, besides the tables.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A binding round of an earlier log. Its ids are those of that log's manifest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BindingRound {
-    /// The round.
-    pub round: Round,
-    /// The cycle that it binds.
-    pub cycle: u64,
-    /// [`StateHeader::round`](super::StateHeader::round) of the state that it has read.
-    pub state_round: Round,
-    /// [`Membership::excluded`](super::Membership::excluded).
-    pub excluded: NodeSet,
-    /// [`Membership::suspended`](super::Membership::suspended).
-    pub suspended: NodeSet,
-    /// [`Membership::dropped`](super::Membership::dropped).
-    pub dropped: NodeSet,
-    /// The value of each parameter. `None` stands for its default.
-    pub parameters: Vec<Option<f64>>,
+    /// The digest of that manifest.
+    pub manifest: Digest,
+    /// What the stages have read, besides the tables.
+    pub header: Arc<RoundHeader>,
 }
 
 impl BindingRound {
-    /// Returns whether every id fits `mesh`, and every number is one that a round can have.
+    /// Returns whether `mesh` has the round's manifest, every id fits it, and every number is one that a round can have.
     pub(crate) fn is_well_formed(&self, mesh: &Mesh) -> bool {
-        [&self.excluded, &self.suspended, &self.dropped].iter().all(|set| set.is_within(mesh))
-            && self.parameters.iter().flatten().all(|value| value.is_finite())
-            && mesh.get_policy().locate_cycle(mesh.get_policy().get_cycle_start(self.cycle)).0 == self.cycle
+        let (header, policy) = (&self.header, mesh.get_policy());
+        self.manifest == mesh.get_digest()
+            && header.membership.is_within(mesh)
+            && header.parameters.iter().filter_map(|parameter| parameter.get_value()).all(f64::is_finite)
+            && header
+                .binding_cycle
+                .is_some_and(|cycle| policy.locate_cycle(policy.get_cycle_start(cycle)).0 == cycle)
     }
 }
 
@@ -229,8 +223,10 @@ pub struct Report {
     /// The version of each earlier log on the disk whose manifest is not an ancestor of the new one.
     pub diverged_versions: Vec<u32>,
     /// The latest decided binding round and a later locked one, if the tables may lack their states. Each has the id of
-    /// one [`CarriedTable`] with its inputs for each region.
-    pub binding_rounds: Vec<(BindingRound, Vec<Digest>)>,
+    /// one [`CarriedTable`] with its inputs for each region whose devices the disk knows.
+    pub binding_rounds: Vec<(BindingRound, Vec<Option<Digest>>)>,
+    /// If the manifest has stored state: the digest's prefix of each earlier log's manifest that the device still holds.
+    pub former_manifests: Vec<[u8; 8]>,
 }
 
 impl Signable for Report {
@@ -276,6 +272,8 @@ pub struct StatePlan {
     pub tables: Vec<Digest>,
     /// The binding round that those states lack.
     pub replay: Option<ReplayPlan>,
+    /// Whether the result may omit a known binding round, or include one with other inputs.
+    pub is_estimate: bool,
 }
 
 /// A binding round whose next state no disks hold whole, so that a log migration computes it.
@@ -314,6 +312,11 @@ impl DerivationPlan {
     /// Returns the hash of all that the derived table depends on.
     pub fn compute_digest(&self) -> Digest {
         Digest::compute("derivation plan", &(self.region, &self.copies, &self.state))
+    }
+
+    /// Returns the digest of the manifest under which the plan replays a binding round.
+    pub fn find_replayed_manifest(&self) -> Option<Digest> {
+        Some(self.state.as_ref()?.replay.as_ref()?.binding.manifest)
     }
 
     /// Returns the ids of the tables that the plan reads, with repetitions.

@@ -245,9 +245,14 @@ impl super::RoundHeader {
         self.suspension.is_unknown() || self.parameters.iter().any(|parameter| parameter.is_unknown())
     }
 
+    /// Returns whether no stage runs until the operator has signed the values or accepted an estimated state.
+    pub fn needs_operator(&self) -> bool {
+        self.has_unknown_values() || self.state.find_estimate().is_some()
+    }
+
     /// Returns whether the stages can run.
     pub fn has_result(&self) -> bool {
-        self.membership.has_result() && !self.has_unknown_values()
+        self.membership.has_result() && !self.needs_operator()
     }
 }
 

@@ -32,6 +32,8 @@ pub struct Loss {
 impl Loss {
     /// The name of the loss of inputs that a manifest refuses.
     pub const INPUTS: &str = "inputs";
+    /// The name of the loss of the exact state, for which a log migration has stored an [estimate](crate::wire::StateEstimate).
+    pub const EXACT_STATE: &str = "exact_state";
 
     fn format_option(&self) -> String {
         match self.name.as_str() {

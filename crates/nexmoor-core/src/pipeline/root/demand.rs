@@ -32,7 +32,7 @@ fn poll_log_repair(runtime: &mut Runtime) -> bool {
     // A cycle that repeats has no scheduled round, which would tell the states of the step.
     let is_state_outdated = previous.get_header().is_some_and(|header| {
         previous.used_cycles.contains(environment.get_cycle_position().cycle)
-            && observe_time(environment, (header.state.clone(), None), environment.get_mesh_time(), None)
+            && observe_time(environment, (header.state.clone(), None), environment.get_mesh_time(), None, 0)
                 != header.state
     });
     has_gone_back
@@ -53,7 +53,12 @@ impl DemandMonitor {
             *self = Self(values, runtime.environment.now);
         }
         let quiet_end = self.1 + runtime.environment.mesh.get_policy().min_round_interval;
+        // A further round without the state would be pending too, and take the airtime of the batch with that state. That
+        // batch is urgent by now, and its round includes the commands.
+        let is_state_awaited = previous.unreadable_regions.is_empty()
+            && previous.get_header().is_some_and(|header| header.state.is_pending());
         let has_command = previous.snapshot.is_some()
+            && !is_state_awaited
             && self.0 != previous.operator_values
             && runtime.environment.poll_deadline(Timer::CommandDebounce, quiet_end);
         let is_recovery = poll_log_repair(runtime)

@@ -18,6 +18,7 @@ use crate::crypto::{Digest, encode_value};
 use crate::ids::collect_unique_ids;
 use crate::interface::Event;
 use crate::log::{awaits_late_sources, is_degraded};
+use crate::pipeline::state_time::measure_correction_s;
 use crate::rpc::{ProbeTarget, Topic};
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -283,6 +284,7 @@ impl Drafter {
             placement: context.placement.clone(),
             time_s: runtime.environment.get_mesh_time().as_secs(),
             absence_clock_s: runtime.absence_clock.find_reading_s(runtime.environment.now),
+            forward_step_s: measure_correction_s(runtime).unwrap_or(0),
         };
         let contents = Vec::from_iter(selected.iter().map(|held| Some(&*(*held)?.summary)));
         let mut proposal = Arc::new(build_proposal(runtime, &contents, &choice)?);

@@ -28,10 +28,10 @@ fn is_unproductive(runtime: &Runtime, proposal: &Proposal, has_records: bool) ->
         && proposal.operator_values == previous.operator_values;
     let is_due =
         runtime.environment.get_due_cycle().is_some_and(|cycle| !previous.used_cycles.contains(cycle));
-    // Without any input, or with unknown operator values, no round can bind the cycle.
+    // Without any input, or while the log waits for the operator, no round can bind the cycle.
     let is_harmful = proposal.get_header().is_some_and(|header| {
         !header.membership.missing.is_empty()
-            || (is_due && header.membership.contributor_count > 0 && !header.has_unknown_values())
+            || (is_due && header.membership.contributor_count > 0 && !header.needs_operator())
     });
     let binds_cycle = proposal.get_binding_cycle() >= Some(runtime.environment.get_cycle_position().cycle);
     !binds_cycle && (is_idle || is_harmful)

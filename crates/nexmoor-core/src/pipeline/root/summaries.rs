@@ -12,6 +12,7 @@ use alloc::vec::Vec;
 use crate::environment::Environment;
 use crate::log::find_expired_cycle;
 use crate::manifest::Committee;
+use crate::pipeline::state_time::{has_unconfirmed_step, measure_correction_s};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{
     Certificate, Certified, Dependency, Endorsement, Item, Notice, Proposal, ProposalChoice, Statement,
@@ -197,7 +198,10 @@ impl Summaries {
     ) -> Option<&HeldSummary> {
         let environment = &runtime.environment;
         let is_usable = |summary: &Summary| {
-            summary.region == region && summary.answers_query(query) && is_recent(runtime, summary.read_s, 3)
+            summary.region == region
+                && summary.answers_query(query)
+                && is_recent(runtime, summary.read_s, 3)
+                && !has_unconfirmed_step(runtime, summary.read_s)
         };
         self.held.iter().filter(|held| is_usable(&held.summary) && !held.is_expired(environment)).max_by_key(
             |HeldSummary { summary, .. }| {
@@ -250,6 +254,7 @@ impl Summaries {
             root_index: root_index as u8,
             is_full_poll: true,
             cycle: Some(cycle),
+            forward_step_s: measure_correction_s(runtime).unwrap_or(0),
             ..Default::default()
         };
         let proposal = build_proposal(runtime, &summaries, &choice);
@@ -303,7 +308,12 @@ impl Summaries {
         {
             return Verdict::Done;
         }
-        let proposal = build_proposal(runtime, &summaries, choice);
+        // A member that has run throughout confirms no step that it has not seen.
+        let max_step_s =
+            measure_correction_s(runtime).map_or(u64::MAX, |step_s| step_s + tolerance.as_secs());
+        let choice =
+            ProposalChoice { forward_step_s: choice.forward_step_s.min(max_step_s), ..choice.clone() };
+        let proposal = build_proposal(runtime, &summaries, &choice);
         let has_records = summaries
             .iter()
             .flatten()
@@ -313,6 +323,10 @@ impl Summaries {
             endorsement.get_digest(&mesh) == header.statement
                 && self.limiter.poll_admission(runtime, header.author, &endorsement.proposal, has_records)
         });
+        // The clocks may be set before the first decision of this boot arrives.
+        if statement.is_some() && runtime.environment.measure_forward_step_s().is_none() {
+            runtime.environment.restart_step_measurement();
+        }
         runtime.vote_if_expected(header, statement.map(|_| header.statement))
     }
 }

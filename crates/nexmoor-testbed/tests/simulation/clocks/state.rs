@@ -321,20 +321,50 @@ fn a_correction_across_one_cycle_boundary_undoes_a_step_across_two() {
 
 /// The clocks step back by 370 s and are never set. The outage delays the round in the state's cycle by about two minutes.
 #[test]
-#[should_panic(expected = "the outage has undone the backward step")]
-fn known_issue_an_outage_passes_for_the_correction_of_a_backward_step() {
+fn an_outage_does_not_pass_for_the_correction_of_a_backward_step() {
+    for kind in [FaultKind::Crash, FaultKind::Pause] {
+        let mut deployment = build_district("never", 0.0);
+        deployment.workflow.policy.period = Duration::from_secs(300);
+        let mut simulation = Run::new(&deployment).simulation;
+        let nodes = list_devices(&simulation);
+        simulation.run_until(625.0);
+        step_clocks(&mut simulation, &nodes, -370.0);
+        simulation.run_until(960.0);
+        inject_fault(&mut simulation, kind.clone(), &nodes, 140.0);
+        simulation.run_until(1498.0);
+        let reason = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[GROUNDWATER].reason;
+        assert_eq!(reason, Some(Reason::ClockBehindState), "{kind:?}");
+    }
+}
+
+#[test]
+fn clocks_that_are_set_in_several_steps_continue_the_state() {
+    let mut run = Run::new(&build_district("never", 0.0));
+    run.run_cycles(2);
+    run.step_all_clocks(-20.0 * PERIOD_S);
+    let nodes = list_devices(&run.simulation);
+    for _ in 0..5 {
+        run.simulation.run_for(15.0);
+        step_clocks(&mut run.simulation, &nodes, 4.0 * PERIOD_S);
+    }
+    run.simulation.run_until(run.start_s + 4.0 * PERIOD_S - 2.0);
+    assert_eq!(
+        [ALLOCATION, GROUNDWATER, BALANCE].map(|index| run.get_answer(0, index).unwrap().reason),
+        SETTLED
+    );
+}
+
+#[test]
+fn clocks_that_precede_the_plan_can_be_set_during_an_outage() {
     let mut deployment = build_district("never", 0.0);
-    deployment.workflow.policy.period = Duration::from_secs(300);
-    let mut simulation = Run::new(&deployment).simulation;
-    let nodes = list_devices(&simulation);
-    simulation.run_until(625.0);
-    step_clocks(&mut simulation, &nodes, -370.0);
-    simulation.run_until(960.0);
-    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 140.0);
-    simulation.run_until(1498.0);
-    let reason = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[GROUNDWATER].reason;
-    assert!(reason.is_some(), "the outage has undone the backward step");
-    assert_eq!(reason, Some(Reason::ClockBehindState));
+    deployment.unix_time = Some(Run::new(&deployment).simulation.get_unix_time());
+    let mut run = Run::new(&deployment);
+    run.run_cycles(2);
+    run.step_all_clocks(-20_000.0 * DAY_S);
+    assert_eq!(run.run_cycles(2)[0], Some(Reason::ClockBehindState));
+    run.run_blackout(1);
+    run.step_all_clocks(20_000.0 * DAY_S);
+    assert_eq!(run.run_cycles(2), SETTLED);
 }
 
 #[test]
@@ -405,7 +435,9 @@ fn known_issue_cycles_that_repeat_after_a_backward_step_have_no_binding_round() 
 #[test]
 fn a_site_that_boots_with_wrong_clocks_gives_no_round_its_time() {
     // Without its clock polls, the site signs a wrong time, and the root has to refuse it.
-    for (offset_s, has_polls) in [(2.5 * PERIOD_S, true), (-2.0 * PERIOD_S, true), (2.5 * PERIOD_S, false)] {
+    for (offset_s, has_polls) in
+        [(2.5 * PERIOD_S, true), (-2.0 * PERIOD_S, true), (2.5 * PERIOD_S, false), (-2.0 * PERIOD_S, false)]
+    {
         let mut workflow = build_district("never", 0.0).workflow;
         workflow.stages.remove(GROUNDWATER);
         workflow.policy.region_size = 24;
@@ -442,25 +474,74 @@ fn a_site_that_boots_with_wrong_clocks_gives_no_round_its_time() {
     }
 }
 
-/// The council has prepared the round within its cycle, so it has to commit it. No valve can claim that water, and the
-/// heads and the balance still follow it.
-#[test]
-#[should_panic(expected = "before 180 s: expected")]
-fn known_issue_the_state_counts_a_round_that_is_committed_after_its_cycle() {
+fn is_commit_request(item: &Item) -> bool {
+    let (Item::Request(signed) | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. })) =
+        item
+    else {
+        return false;
+    };
+    matches!(signed.content.body, RequestBody::Commit(_))
+}
+
+/// Drops the items for which `is_dropped` holds during the second cycle, and checks the next binding round.
+fn check_interrupted_commit(has_blackout: bool, is_dropped: impl Fn(&Item) -> bool + Send + Sync + 'static) {
     let mut run = Run::new(&build_district("never", 0.0));
     run.run_cycles(1);
-    crate::schedules::drop_items(&mut run.simulation, |item| {
-        let (Item::Request(signed)
-        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. })) = item
-        else {
-            return false;
-        };
-        matches!(signed.content.body, RequestBody::Commit(_))
-    });
+    crate::schedules::drop_items(&mut run.simulation, is_dropped);
     assert_eq!(run.run_cycles(1)[0], Some(Reason::NoRound));
     run.simulation.run_until(2.0 * PERIOD_S);
+    if has_blackout {
+        run.run_blackout(1);
+    }
     crate::schedules::clear_edits(&mut run.simulation);
+    assert_eq!(run.run_cycles(1), SETTLED);
+}
+
+/// The council has prepared the round within its cycle, and only the proposer has locked it.
+#[test]
+fn a_round_that_is_not_committed_within_its_cycle_charges_nothing() {
+    [false, true]
+        .into_iter()
+        .for_each(|has_blackout| check_interrupted_commit(has_blackout, is_commit_request));
+}
+
+/// A quorum has locked the round within its cycle, so some device may hold its decision and its shares.
+#[test]
+#[should_panic(expected = "before 180 s: expected")]
+fn known_issue_the_state_counts_a_locked_round_that_reaches_no_valve() {
+    let is_committing = std::sync::atomic::AtomicBool::new(false);
+    check_interrupted_commit(false, move |item| {
+        is_committing.fetch_or(is_commit_request(item), std::sync::atomic::Ordering::Relaxed)
+            && matches!(item, Item::Vote(_))
+    });
+}
+
+/// No batch is signed for 35 s after the binding round, and the operator changes the quota every 5 s.
+#[test]
+fn commands_wait_for_the_batch_with_the_state_after_one_pending_round() {
+    let mut run = Run::new(&build_district("never", 0.0));
     run.run_cycles(1);
+    let simulation = &mut run.simulation;
+    assert!(simulation.wait_until(20.0, |mesh| {
+        mesh.get_agent(NodeId(0)).unwrap().get_latest_binding_cycle() == Some(mesh.get_first_cycle() + 1)
+    }));
+    crate::schedules::drop_items(
+        simulation,
+        |item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::SignBatch { .. })),
+    );
+    let mut pending_rounds = std::collections::BTreeSet::new();
+    for index in 0..7 {
+        simulation.submit_parameter(NodeId(index), "quota", f64::from(900 + index)).ok();
+        simulation.run_for(5.0);
+        let answer = &simulation.get_agent(NodeId(0)).unwrap().get_answers()[BALANCE];
+        pending_rounds.extend((answer.reason == Some(Reason::StatePending)).then_some(answer.round));
+    }
+    crate::schedules::clear_edits(simulation);
+    assert!(
+        (1..=2).contains(&pending_rounds.len()),
+        "these rounds have waited for the state: {pending_rounds:?}"
+    );
+    assert!(simulation.wait_until(15.0, |mesh| mesh.get_settled_value(NodeId(0), GROUNDWATER).is_some()));
 }
 
 #[test]

@@ -175,6 +175,7 @@ impl Fixture {
             evidence: Some(FailureEvidence { unresponsive, ..FailureEvidence::default() }),
             time_s: summary.map_or(0, |summary| summary.read_s),
             absence_clock_s: None,
+            forward_step_s: 0,
         };
         let mut summaries = vec![None; self.simulation.get_mesh().get_regions().len()];
         summaries[0] = summary.map(|summary| summary.get_digest(self.simulation.get_mesh()).to_prefix());
@@ -320,6 +321,7 @@ fn known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh() {
         evidence: None,
         time_s: summary.read_s,
         absence_clock_s: None,
+        forward_step_s: 0,
     };
     let body =
         RequestBody::Endorse { round, choice, summaries: vec![Some(summary.get_digest(&mesh).to_prefix())] };

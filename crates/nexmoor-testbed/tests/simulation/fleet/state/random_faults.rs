@@ -63,7 +63,7 @@ pub(super) fn build_district(device_count: usize, method: &str) -> Deployment {
         let name = format!("farm_{farm}");
         builder = builder.add_parameter(&name, 0.0..=1e5, Some(amount * device_count as f64));
         let devices = (farm..device_count).step_by(3).map(|device| Setting::Text(device.to_string()));
-        let resets = if farm == 1 { format!("every {RESET_CYCLE_COUNT}m") } else { "never".into() };
+        let resets = if farm == 1 { format!("every {}s", 60 * RESET_CYCLE_COUNT) } else { "never".into() };
         groups.push(Setting::List(vec![
             Setting::Text(name),
             Setting::List(devices.collect()),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use nexmoor_core::delivery::{DeliveryTime, ReportError};
 use nexmoor_core::distribution::TransferMessage;
-use nexmoor_core::manifest::{Committee, Link, Setting, SparseMatrix, StageSpec};
+use nexmoor_core::manifest::{Committee, Link, Loss, Setting, SparseMatrix, StageSpec};
 use nexmoor_core::wire::Item;
 use nexmoor_core::{Agent, NodeId, Reason};
 use nexmoor_plan::{Deployment, KeyRole, NewEpoch, RunningState};
@@ -12,7 +12,7 @@ use nexmoor_testbed::fault::{Fault, FaultKind};
 
 use super::super::{TransferFirmware, add_fault, add_link, add_partition, submit_update};
 use super::random_faults::{BALANCE, build_district, check_district, count_settled_devices, start_run};
-use super::{ALLOCATION, GROUNDWATER, PERIOD_S, Run};
+use super::{ALLOCATION, GROUNDWATER, PERIOD_S, Run, list_binding_answers};
 use crate::schedules::drop_items;
 
 const DEVICE_COUNT: usize = 48;
@@ -564,18 +564,86 @@ fn an_epoch_replays_the_round_of_a_region_whose_sites_fail_before_they_save() {
     check_epoch_without_region(false);
 }
 
-/// The backup has the state after cycle 1. Its inputs stand in for those of cycle 2, which are the same.
-#[test]
-fn an_epoch_continues_the_state_of_a_region_that_fails_before_its_backup() {
-    let deployment = build_grid_district();
-    let mut run = start_district(&deployment);
+/// Stops the backups in cycle 2, loses a region with its sites in `last_cycle`, and confirms an epoch without them. Returns
+/// the run in cycle 8, in which every answer must name the estimate.
+fn run_until_estimate(deployment: &Deployment, last_cycle: usize) -> Run {
+    let mut run = start_district(deployment);
     let (_, holders) = list_region_holders(&run);
     drop_items(&mut run.simulation, |item| matches!(item, Item::Table(..) | Item::TableDelta(..)));
-    run.run_until(2, 30.0);
-    assert_eq!(count_settled_devices(&run, 2, GROUNDWATER), LARGE_DEVICE_COUNT);
+    run.run_until(last_cycle, 30.0);
+    assert_eq!(count_settled_devices(&run, last_cycle, GROUNDWATER), LARGE_DEVICE_COUNT);
     crash_devices(&mut run, &holders, 4.0 * PERIOD_S);
-    let entry = submit_epoch(&mut run, &deployment, &holders);
+    let entry = submit_epoch(&mut run, deployment, &holders);
+    run.run_until(last_cycle + 3, 30.0);
+    run.simulation.keep_values(entry, 2);
+    run.run_until(8, 50.0);
+    assert_eq!(run.bound_cycles.last(), Some(&last_cycle), "a round has read the estimate");
+    let answers = run.simulation.get_agent(entry).unwrap().get_answers();
+    let exact_end =
+        run.simulation.get_mesh().get_policy().get_cycle_start(run.simulation.get_first_cycle() + 2);
+    let expected = format!(
+        "the state since Unix time {} is an estimate; set it, or plan with --accept-loss exact_state",
+        exact_end.as_secs()
+    );
+    assert_eq!(
+        (answers[BALANCE].reason, &answers[BALANCE].detail),
+        (Some(Reason::StateLost), &Some(expected))
+    );
+    assert!(answers.iter().all(|answer| answer.reason.is_some()));
+    run
+}
+
+fn accept_estimate(run: &mut Run, deployment: &Deployment) {
+    let accepted_losses = vec![Loss::EXACT_STATE.into()];
+    submit_update(&mut run.simulation, &Deployment { accepted_losses, ..deployment.clone() }, 0);
+}
+
+/// The backup has the state after cycle 1. Its inputs stand in for those of cycle 2, which no device can know to be the same.
+#[test]
+fn the_state_of_a_region_that_fails_before_its_backup_continues_once_the_operator_accepts_the_estimate() {
+    let deployment = build_grid_district();
+    let mut run = run_until_estimate(&deployment, 2);
+    accept_estimate(&mut run, &deployment);
+    run.deferred_cycle = Some(2);
+    assert_state_continues(&mut run, "direct", 12, LARGE_DEVICE_COUNT);
+}
+
+#[test]
+fn a_backup_that_lacks_two_binding_rounds_yields_an_estimate_that_outlasts_a_plan_without_consent() {
+    let deployment = build_grid_district();
+    let mut run = run_until_estimate(&deployment, 3);
+    submit_update(&mut run.simulation, &deployment, 0);
+    run.run_until(11, 50.0);
+    assert_eq!((run.simulation.get_manifest_version(NodeId(0)), run.bound_cycles.last()), (3, Some(&3)));
+    accept_estimate(&mut run, &deployment);
+    run.run_until(14, 50.0);
+    assert_eq!([ALLOCATION, GROUNDWATER, BALANCE].map(|index| run.list_binding_reasons(index)), [[None]; 3]);
+    // The first farm's allotment never resets, and every region has the usage of cycle 1.
+    let find_balance = |cycle| {
+        let mut answers = list_binding_answers(&run.simulation);
+        let key = (cycle, NodeId(0), BALANCE, None);
+        answers
+            .find(|(other, answer)| (*other, answer.node, answer.stage_index, answer.reason) == key)?
+            .1
+            .value
+            .clone()
+    };
+    assert!(find_balance(14).unwrap()[0] <= find_balance(2).unwrap()[0]);
+}
+
+/// Only the site members know the round of cycle 2, and one of its phases has not ended.
+#[test]
+fn an_epoch_replays_a_binding_round_whose_whole_council_is_gone() {
+    let deployment = build_grid_district();
+    let mut run = start_district(&deployment);
+    let lost = run.simulation.get_status(NodeId(0)).unwrap().configuration.council.members.clone();
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 15.0);
+    assert_eq!(count_settled_devices(&run, 2, ALLOCATION), 0);
+    crash_devices(&mut run, &lost, 4.0 * PERIOD_S);
+    let entry = submit_epoch(&mut run, &deployment, &lost);
     run.run_until(5, 30.0);
     run.simulation.keep_values(entry, 2);
-    assert_round_is_replayed(&mut run, LARGE_DEVICE_COUNT);
+    run.deferred_cycle = Some(2);
+    assert_state_continues(&mut run, "direct", 10, LARGE_DEVICE_COUNT);
 }

@@ -3,13 +3,14 @@
 use nexmoor_core::manifest::{Setting, SparseMatrix};
 use nexmoor_core::wire::Item;
 use nexmoor_plan::{Deployment, NewEpoch};
+use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 
-use super::super::{remove_device, submit_update};
+use super::super::{add_fault, remove_device, submit_update};
 use super::random_faults::count_settled_devices;
 use super::{
-    ALLOCATION, GROUNDWATER, INITIAL_HEAD, ROW_COUNT, Run, create_scenario, get_demand, list_binding_answers,
-    solve_step,
+    ALLOCATION, GROUNDWATER, INITIAL_HEAD, PERIOD_S, ROW_COUNT, Run, create_scenario, get_demand,
+    list_binding_answers, solve_step,
 };
 use crate::schedules::drop_items;
 
@@ -38,9 +39,18 @@ fn create_uncurtailed_scenario(method: &str) -> Scenario {
     scenario
 }
 
-/// Keeps the phases of a binding round from ending, starts an epoch of `deployment`, and checks the later heads.
-fn check_epoch_during_round(scenario: &Scenario, mut deployment: Deployment, has_shares: bool) {
+/// Keeps the phases of a binding round from ending, starts an epoch of `deployment`, and checks the later heads. With
+/// `has_gap`, the cycle before that round has none.
+fn check_epoch_during_round(
+    scenario: &Scenario,
+    mut deployment: Deployment,
+    [has_shares, has_gap]: [bool; 2],
+) {
     let mut run = Run::new(scenario, 1);
+    run.run_until(INTERRUPTED_CYCLE - 1, 0.0);
+    for node in (0..ROW_COUNT as u32).filter(|_| has_gap) {
+        add_fault(&mut run.simulation, FaultKind::Crash, node, PERIOD_S + 0.5);
+    }
     run.run_until(INTERRUPTED_CYCLE, 1.0);
     drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_) | Item::Iterate(..)));
     run.run_until(INTERRUPTED_CYCLE, 15.0);
@@ -57,7 +67,12 @@ fn check_epoch_during_round(scenario: &Scenario, mut deployment: Deployment, has
             _ => deployment.devices.len(),
         };
         let reduction = ((0..device_count).map(get_demand).sum::<f64>() - QUOTA) / device_count as f64;
-        let compute_share = |row| if row < device_count { get_demand(row) - reduction } else { 0.0 };
+        let running = if cycle <= INTERRUPTED_CYCLE { &scenario.deployment } else { &deployment };
+        let Setting::Number(scale) = running.workflow.stages[GROUNDWATER].settings["upstream_scale"] else {
+            panic!()
+        };
+        let compute_share =
+            |row| if row < device_count { (reduction - get_demand(row)) * scale } else { 0.0 };
         let shares = Vec::from_iter((0..ROW_COUNT).map(compute_share));
         heads = solve_step(&heads, &shares);
     }
@@ -81,29 +96,36 @@ fn the_first_plan_after_an_upgrade_keeps_the_deferred_pumping_of_rows_that_it_mo
     let mut deployment = scenario.deployment.clone();
     assign_rows(&mut deployment, 0);
     scenario.deployment.workflow.policy.numerics_version = 2;
-    check_epoch_during_round(&scenario, deployment, true);
+    for has_gap in [false, true] {
+        check_epoch_during_round(&scenario, deployment.clone(), [true, has_gap]);
+    }
 }
 
-/// No site knows the shares, so the log migration replays the round. With `retires_device`, the epoch lacks the last device.
-fn check_replay(retires_device: bool) {
+/// No site knows the shares, so the log migration replays the round. The epoch has `edit_deployment`, and other rows.
+fn check_replay(edit_deployment: fn(&mut Deployment)) {
     let mut scenario = create_uncurtailed_scenario("direct");
     let settings = &mut scenario.deployment.workflow.stages[ALLOCATION].settings;
     settings.insert("method".into(), Setting::Text("bisection".into()));
     let mut deployment = scenario.deployment.clone();
-    if retires_device {
-        remove_device(&mut deployment, ROW_COUNT as u32 - 1);
-    }
+    edit_deployment(&mut deployment);
     assign_rows(&mut deployment, 0);
-    check_epoch_during_round(&scenario, deployment, false);
+    check_epoch_during_round(&scenario, deployment, [false; 2]);
 }
 
 #[test]
 fn a_replay_under_other_rows_keeps_the_pumping() {
-    check_replay(false);
+    check_replay(|_| {});
 }
 
 #[test]
-#[should_panic(expected = "a settled head is not")]
-fn known_issue_a_replay_omits_the_pumping_of_a_device_that_the_epoch_retires() {
-    check_replay(true);
+fn a_replay_keeps_the_pumping_of_a_device_that_the_epoch_retires() {
+    check_replay(|deployment| remove_device(deployment, ROW_COUNT as u32 - 1));
+}
+
+#[test]
+fn a_replay_runs_the_stages_of_its_own_manifest() {
+    check_replay(|deployment| {
+        let settings = &mut deployment.workflow.stages[GROUNDWATER].settings;
+        settings.insert("upstream_scale".into(), Setting::Number(-2.0));
+    });
 }

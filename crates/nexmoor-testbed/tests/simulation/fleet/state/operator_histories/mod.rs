@@ -77,6 +77,8 @@ impl History {
                 .retain(|key, _| !key.starts_with("curtail") && key != "previous");
         }
         (workflow.policy.region_size, workflow.parameters[1].default) = (10, Some(300.0));
+        // As `nexmoor plan` does, every plan records its time.
+        deployment.unix_time = Some(start_run(&deployment, seed).simulation.get_unix_time());
         let simulation = start_run(&deployment, seed).simulation;
         let directory = Directory { plan: simulation.get_running_plan(NodeId(0)), deployment };
         Self {
