@@ -236,12 +236,35 @@ pub(crate) struct Clock {
     /// When the latest poll has ended.
     poll_end: Instant,
     prover: TimeProver,
+    /// The offset of the mesh time, while that rests on more than this device's clock.
+    corroborated_offset_us: Option<i64>,
 }
 
 impl Clock {
     /// Continues from the clock of the previous manifest, which ran in the same process.
     pub fn inherit_state(&mut self, predecessor: &Self) {
         self.reference = predecessor.reference;
+        self.corroborated_offset_us = predecessor.corroborated_offset_us;
+    }
+
+    /// Returns whether the neighbors or a poll support the mesh time. Any disagreement that prevents this starts a poll.
+    pub fn is_time_corroborated(&self) -> bool {
+        self.corroborated_offset_us.is_some()
+    }
+
+    fn update_corroboration(&mut self, runtime: &Runtime) {
+        let (environment, neighbors) =
+            (&runtime.environment, &runtime.transport.forwarder.detector.neighbors);
+        let tolerance = Duration::from_micros(CLOCK_TOLERANCE_US).max(environment.timing.get_timeout(0) * 3);
+        let offset_us = environment.get_mesh_offset_us();
+        // A switch of the manifest discards the neighbors' readings.
+        let is_supported = match neighbors.has_no_clock_reading() {
+            true => self
+                .corroborated_offset_us
+                .is_some_and(|held_us| held_us.abs_diff(offset_us) <= CLOCK_TOLERANCE_US),
+            false => neighbors.has_majority_mesh_time(environment, tolerance),
+        };
+        self.corroborated_offset_us = (is_supported || is_time_checked(runtime)).then_some(offset_us);
     }
 
     /// Returns whether the mesh time follows the result of a poll.
@@ -281,6 +304,7 @@ impl Clock {
         }
         let cycle = environment.get_cycle_position().cycle;
         runtime.clock_checks.has_matched_log |= find_latest_binding_cycle(runtime) == Some(cycle);
+        self.update_corroboration(runtime);
     }
 
     /// Returns the offset of the reference if it overrules the neighborhood.

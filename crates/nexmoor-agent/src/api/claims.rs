@@ -79,7 +79,10 @@ fn build_timeout_error(driver: &Driver, error: ClaimError, timeout_s: f64) -> Ap
     let current = stage_index.and_then(|index| driver.agent.get_answers().get(index));
     let answer = current.map(|current| report_binding_answer(driver, current));
     let cause = answer.as_ref().and_then(|answer| answer.explanation.as_deref());
-    let message = format!("{error} within {timeout_s} s. {}", cause.unwrap_or("That cycle has not begun."));
+    let message = match error {
+        ClaimError::TimeUnchecked => format!("{error}, within {timeout_s} s. Check the device's links."),
+        _ => format!("{error} within {timeout_s} s. {}", cause.unwrap_or("That cycle has not begun.")),
+    };
     let error = ApiError::new(StatusCode::GATEWAY_TIMEOUT, "wait_timeout", message);
     answer.into_iter().fold(error, ApiError::with_answer)
 }
@@ -107,7 +110,7 @@ fn poll_claim(
         Err(error) => error,
     };
     let (status, code) = match error {
-        ClaimError::NotSettled(_) => {
+        ClaimError::NotSettled(_) | ClaimError::TimeUnchecked => {
             return Ok(Progress::AwaitsRound(build_timeout_error(driver, error, timeout_s)));
         }
         ClaimError::WriteFailed => return Err(build_write_error(driver, error.to_string())),

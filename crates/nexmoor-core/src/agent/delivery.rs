@@ -27,6 +27,7 @@ impl Agent {
         let cycle = runtime.environment.get_cycle_position().cycle;
         let answer = self.find_offered_answer().filter(|answer| answer.binding_cycle == Some(cycle));
         let neighbors = runtime.transport.forwarder.detector.neighbors.as_slice();
+        let is_time_unchecked = !participant.clock.is_time_corroborated();
         CycleView {
             cycle,
             bounds_ms: get_cycle_bounds_ms(runtime.environment.mesh.get_policy(), cycle),
@@ -35,7 +36,8 @@ impl Agent {
                 .map_or(self.get_mesh(), |_| self.get_binding_mesh())
                 .get_manifest()
                 .version,
-            confirmed_round: participant.client.get_confirmed_round(),
+            confirmed_round: participant.client.get_confirmed_round().filter(|_| !is_time_unchecked),
+            is_time_unchecked,
             allocation: answer.map(|answer| Allocation {
                 round: answer.round,
                 share: answer.value.iter().flatten().next().copied().unwrap_or(0.0),

@@ -50,6 +50,11 @@ pub enum ClaimError {
     /// The same call may succeed later.
     #[error("the binding allocation of cycle {0} has not settled at this device")]
     NotSettled(u64),
+    /// The same call may succeed later.
+    #[error(
+        "no neighbor and no poll has confirmed this device's time, from which the end of a grant follows"
+    )]
+    TimeUnchecked,
     #[error("cycle {0} has ended; claim the current one with a new claim_id")]
     CycleEnded(u64),
     #[error(
@@ -162,8 +167,10 @@ pub(crate) struct CycleView {
     pub times: [Instant; 2],
     /// The manifest of its binding round, or without one the running manifest.
     pub manifest_version: u32,
-    /// The round that has confirmed this boot.
+    /// The round that has confirmed this boot, unless `is_time_unchecked`.
     pub confirmed_round: Option<Round>,
+    /// Whether the time, and thus `cycle`, rests on this device's clock alone.
+    pub is_time_unchecked: bool,
     pub allocation: Option<Allocation>,
     /// Whether this device accuses a neighbor, from which a recorder would infer that it withholds the allocation.
     pub is_accusing: bool,
@@ -368,12 +375,18 @@ impl Claims {
             }
             let claim = accounts.latest_claim.as_mut().filter(|claim| claim.id == id);
             let claim = claim.ok_or(ClaimError::CycleEnded(cycle))?;
+            if view.is_time_unchecked {
+                return Err(ClaimError::TimeUnchecked);
+            }
             // The lower grant is stored, so that a later input cannot raise it again. The ledger keeps the first one.
             let previous_volume = claim.granted;
             claim.granted = previous_volume.min(limit.unwrap_or(0.0));
             let claim = *claim;
             accounts.insert_receipt(Receipt { granted: Some(claim.granted), ..receipt });
             return Ok((claim, claim.granted < previous_volume));
+        }
+        if view.is_time_unchecked {
+            return Err(ClaimError::TimeUnchecked);
         }
         let cycle = requested_cycle.unwrap_or(view.cycle);
         if cycle < view.cycle {

@@ -511,6 +511,18 @@ impl Neighbors {
         })
     }
 
+    /// Returns whether this device and the neighbors within `tolerance` of its mesh time outnumber the other neighbors.
+    pub fn has_majority_mesh_time(&self, environment: &Environment, tolerance: Duration) -> bool {
+        let votes = self.list_clock_offsets_us().map(|[_, mesh_us]| {
+            if Duration::from_micros(mesh_us.abs_diff(environment.get_mesh_offset_us())) > tolerance {
+                -1
+            } else {
+                1
+            }
+        });
+        votes.sum::<i32>() >= 0
+    }
+
     /// Returns the median of all wall clocks, minus the monotonic time. Of two medians, the one nearer to this device's
     /// clock counts. A device that no neighbor answers keeps their last readings, since its own clock may be the wrong one.
     pub fn compute_median_offset_us(&self, environment: &Environment) -> i64 {

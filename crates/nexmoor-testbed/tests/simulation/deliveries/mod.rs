@@ -1,6 +1,7 @@
 //! Claims and delivery reports. A cycle lasts 60 s, and each device's share is its own input, which starts at 4.
 
 mod claims;
+mod clocks;
 mod random_faults;
 mod replication;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use nexmoor_core::crypto::SoftwareVerifier;
 use nexmoor_core::delivery::{CycleDelivery, DeliveryTime, Grant, ReportFetch, summarize_reports};
+use nexmoor_core::manifest::Workflow;
 use nexmoor_core::{Mesh, NodeId};
 use nexmoor_plan::{Deployment, parse_workflow};
 use nexmoor_testbed::scenario::Scenario;
@@ -30,12 +32,18 @@ fn create_scenario(node_count: u32) -> Scenario {
     create_scenario_with_stages(node_count, SHARE_STAGE)
 }
 
-/// Returns that ring with the given `stages` after the stage `mean`.
-fn create_scenario_with_stages(node_count: u32, stages: &str) -> Scenario {
+/// Returns the workflow with the given `stages` after the stage `mean`.
+fn create_workflow(stages: &str) -> Workflow {
     let mut workflow = parse_workflow(&format!("{MEAN_WORKFLOW}{stages}")).unwrap();
     workflow.parameters[0].default = Some(1e6);
     (workflow.policy.period, workflow.policy.input_window) =
         (Duration::from_secs(60), Duration::from_secs(5));
+    workflow
+}
+
+/// Returns that ring with the given `stages` after the stage `mean`.
+fn create_scenario_with_stages(node_count: u32, stages: &str) -> Scenario {
+    let workflow = create_workflow(stages);
     let links = (0..node_count).flat_map(|node| [1, 2, 9].map(|step| [node, (node + step) % node_count]));
     let links = links.filter(|[first, second]| first != second).map(|[a, b]| (a.min(b), a.max(b)));
     let links = std::collections::BTreeSet::from_iter(links);
