@@ -169,6 +169,23 @@ class Controller:
         self.queue = ReportQueue(report_directory)
         self.schedule, self.mesh_offset_s = DEFAULT_SCHEDULE, 0.0
         self.outage_start_s = read_boot_clock()
+        # A retired agent exits, which looks like a failure. No water without it could be billed, also in a later run.
+        self.retirement_path = report_directory / "retired"
+        self.is_retired = os.path.exists(self.retirement_path)
+
+    def read_status(self) -> nexmoor.Status:
+        """Returns the agent's status, and remembers whether the device is being retired."""
+        status = self.agent.get_status()
+        if status.is_retiring != self.is_retired:
+            self.is_retired = status.is_retiring
+            with contextlib.suppress(OSError):
+                if self.is_retired:
+                    logger.warning("the device is being retired, so it delivers no outage water")
+                    self.retirement_path.parent.mkdir(exist_ok=True)
+                    self.retirement_path.touch()
+                else:
+                    self.retirement_path.unlink()
+        return status
 
     def get_mesh_time(self) -> float:
         return read_boot_clock() + self.mesh_offset_s
@@ -180,7 +197,7 @@ class Controller:
         """Reads the mesh's time and schedule, and sends the waiting reports."""
         # Reading the boot clock first keeps a delayed reply from making the time too early.
         boot_s = read_boot_clock()
-        offset_s = self.agent.get_status().mesh_time_unix_s - boot_s
+        offset_s = self.read_status().mesh_time_unix_s - boot_s
         self.schedule, self.mesh_offset_s = self.agent.get_schedule(), offset_s
         if self.outage.m3_per_hour > 0:
             # A hung agent must leave time for the outage water of a short cycle.
@@ -208,7 +225,7 @@ class Controller:
     def check_agent(self, reply_s: float) -> float:
         """Returns the boot time of the agent's latest reply after `reply_s`. Raises NexmoorError if it has failed."""
         try:
-            self.agent.get_status()
+            self.read_status()
         except nexmoor.NexmoorError:
             if read_boot_clock() - reply_s >= AGENT_FAILURE_TIMEOUT_S:
                 raise
@@ -282,6 +299,7 @@ class Controller:
             self.deliver_water(grant.claim_id, grant.granted if has_reading else 0.0, end_boot_s, grant.cycle)
         elif (
             is_outage_due
+            and not self.is_retired
             and self.outage_start_s == previous_start_s
             and outage_s <= self.get_mesh_time() < end_s
         ):

@@ -18,7 +18,7 @@ class ScriptedSite:
         self.is_agent_down, self.is_agent_hung, self.is_disk_full, self.moisture = False, False, False, "0.3"
         self.schedule, self.report_directory = nexmoor.Schedule(100.0, 0.0, 10.0), report_directory
         self.events, self.pause_s, self.timeout_s, self.opening = [], 0.0, 5.0, None
-        self.refusal_code = None
+        self.refusal_code, self.is_retiring = None, False
         # The cycle and metered volume of each opening, the claim of each cycle, and the reports by claim.
         self.deliveries, self.claims, self.reports = [], {1000: "an earlier run"}, {}
         clock = SimpleNamespace(
@@ -64,7 +64,7 @@ class ScriptedSite:
 
     def get_status(self):
         self.check_agent()
-        return SimpleNamespace(mesh_time_unix_s=self.true_s + self.mesh_error_s)
+        return SimpleNamespace(mesh_time_unix_s=self.true_s + self.mesh_error_s, is_retiring=self.is_retiring)
 
     def submit_input(self, values, timeout_s):
         self.check_disk()

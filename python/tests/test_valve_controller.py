@@ -80,6 +80,17 @@ def test_outage_water_is_delivered_within_its_own_cycle(site):
     assert_billed_deliveries(site, [(1002, 2.0), (1003, 2.0), (1004, 1.0)])
 
 
+def test_a_retired_device_delivers_no_outage_water_until_an_agent_runs_on_it_again(site):
+    site.run_until(
+        100_690, (100_140, {"is_retiring": True}), (100_146, {"is_agent_down": True}), outage_m3=2.0
+    )
+    site.run_until(101_390, outage_m3=2.0)
+    assert site.deliveries == [(1001, 1.0)]
+    site.is_agent_down, site.is_retiring, site.has_rounds = False, False, False
+    site.run_until(101_690, outage_m3=2.0)
+    assert_billed_deliveries(site, [(1001, 1.0), (1015, 2.0), (1016, 2.0)])
+
+
 def test_an_outage_delivers_nothing_by_default(site):
     site.has_rounds = False
     site.run_until(100_690)

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map};
 use nexmoor_core::delivery::{Entry, Event, KeyPrefix, ReportId, list_adjacent_cycles};
 use serde::{Deserialize, Serialize};
 
+use crate::repetitions::list_matching_cycles;
 use crate::reports::get_entry_cycles;
 use crate::{CycleRow, Ledger, LedgerError};
 
@@ -104,11 +105,16 @@ impl Ledger {
                 }
             }
             for stored in reports {
+                let mut matching_cycles = match stored.format1 {
+                    None => list_matching_cycles(&self.connection, &stored.report)?,
+                    Some(_) => BTreeSet::new(),
+                };
                 for entry in &stored.report.entries {
                     let (first, last) = get_entry_cycles(entry).into_inner();
                     let mut changed_cycles =
                         self.list_repetition_cycles((stored.report.device, entry), &mut repeating_devices)?;
                     changed_cycles.push(first);
+                    changed_cycles.extend(std::mem::take(&mut matching_cycles));
                     // In a range of missed cycles, only the recorded ones have volumes.
                     if first < last && last <= i64::MAX as u64 {
                         let query = "SELECT cycle FROM cycles WHERE cycle > ? AND cycle <= ?";

@@ -14,6 +14,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use crate::LedgerError;
 use crate::log_identity::{LOG_SCHEMA, add_log_table};
 use crate::missing_reports::SEQUENCE_SCHEMA;
+use crate::repetitions::ID_SCHEMA;
 use crate::reports::{REPORT_SCHEMA, SIGNED_REPORT_SCHEMA};
 
 /// "NXML" in ASCII.
@@ -78,7 +79,8 @@ fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     if is_empty(&transaction)? {
         transaction.execute_batch(SCHEMA)?;
         transaction.execute_batch(LOG_SCHEMA)?;
-        transaction.execute_batch(&[REPORT_SCHEMA, SIGNED_REPORT_SCHEMA, SEQUENCE_SCHEMA].concat())?;
+        transaction
+            .execute_batch(&[REPORT_SCHEMA, SIGNED_REPORT_SCHEMA, SEQUENCE_SCHEMA, ID_SCHEMA].concat())?;
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     }
@@ -105,7 +107,7 @@ fn upgrade_schema(connection: &mut Connection) -> rusqlite::Result<()> {
         transaction.execute_batch(REPORT_SCHEMA)?;
     }
     if version < 4 {
-        transaction.execute_batch(&[SIGNED_REPORT_SCHEMA, SEQUENCE_SCHEMA].concat())?;
+        transaction.execute_batch(&[SIGNED_REPORT_SCHEMA, SEQUENCE_SCHEMA, ID_SCHEMA].concat())?;
     }
     transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     transaction.commit()

@@ -13,8 +13,8 @@ use nexmoor_core::wire::PartKey;
 use crate::missing_reports::ReportGap;
 use crate::{ArchiveSource, LedgerError};
 
-/// The most devices that are asked at a time.
-const MAX_ACTIVE_COUNT: usize = 8;
+/// The most devices that are asked at a time. Their requests cover a round trip across 4,000 devices.
+const MAX_ACTIVE_COUNT: usize = 28;
 /// The longest pause between two requests for one gap, in periods.
 const MAX_PAUSE_PERIOD_COUNT: f64 = 8.0;
 /// The entries after a device's last report get this many periods to arrive through the replicas.
@@ -36,7 +36,7 @@ pub(crate) struct HistoryFetch {
     /// By the device, and the sequence number after which it lacks entries.
     requests: BTreeMap<(KeyPrefix, u64), Request>,
     active: Vec<(KeyPrefix, u64)>,
-    /// When the gaps were last listed. A reply resets it, since the rest of its gap is a new one.
+    /// When the gaps were last listed. A reply resets it unless many devices wait, since the rest of its gap is a new one.
     update_s: Option<f64>,
     /// The requests without a successor to which the device has replied that it has no such entry.
     pub report_ends: Vec<(KeyPrefix, u64)>,
@@ -70,11 +70,18 @@ impl HistoryFetch {
             request.discovery_s = request.discovery_s.min(now_s);
             request.has_successor = has_successor;
             let delay_s = if has_successor { 0.0 } else { OVERDUE_PERIOD_COUNT * period_s };
-            request.is_needed =
+            request.is_needed |=
                 fetch.is_caught_up(request.discovery_s + delay_s) && !fetch.is_backlog_arriving();
             self.requests.entry((key, previous_sequence)).or_insert(request);
         }
         self.active.retain(|key| self.requests.contains_key(key));
+    }
+
+    /// Returns whether more gaps wait for their first reply than can be requested at a time.
+    pub fn has_backlog(&self) -> bool {
+        let mut unanswered =
+            self.requests.values().filter(|request| request.is_needed && request.attempt.is_none());
+        unanswered.nth(MAX_ACTIVE_COUNT).is_some()
     }
 
     /// Polls the devices that are due, and adds their reports to `reports` without verifying them.
@@ -95,6 +102,7 @@ impl HistoryFetch {
             self.active
                 .extend(due.into_iter().take(MAX_ACTIVE_COUNT - self.active.len()).map(|(key, _)| *key));
         }
+        let has_backlog = self.has_backlog();
         for index in (0..self.active.len()).rev() {
             let key @ (_, sequence) = self.active[index];
             let Some(request) = self.requests.get_mut(&key) else { continue };
@@ -109,7 +117,7 @@ impl HistoryFetch {
                     let is_end = !request.has_successor && reply.as_ref().is_some_and(Vec::is_empty);
                     self.report_ends.extend(is_end.then_some(key));
                     reports.extend(reply.into_iter().flatten());
-                    self.update_s = None;
+                    self.update_s = self.update_s.filter(|_| has_backlog);
                 }
             }
             request.attempt = Some((now_s, request.attempt.map_or(1, |(_, count)| count.saturating_add(1))));

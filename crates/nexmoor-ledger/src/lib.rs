@@ -19,6 +19,7 @@ mod missing_reports;
 mod receipts;
 mod record;
 mod recorder;
+mod repetitions;
 mod report_fetch;
 mod report_verification;
 mod reports;

@@ -70,13 +70,16 @@ pub(crate) struct FetchProgress {
 }
 
 impl FetchProgress {
-    /// The time is rounded down to `period_s`, so that it causes one write in a period.
-    pub fn new(fetch: &ReportFetch, period_s: f64) -> Self {
+    /// The time is rounded down to `period_s`, so that it causes one write in a period. `skipped_cycle` is the first one of an
+    /// interval whose reports `fetch` has yet to list.
+    pub fn new(fetch: &ReportFetch, period_s: f64, skipped_cycle: Option<u64>) -> Self {
         let caught_up_unix_s = fetch.find_caught_up_time().map(|time_s| time_s - time_s % period_s);
         Self {
             caught_up_unix_s,
             lagging_holders: fetch.list_lagging_holders(caught_up_unix_s.unwrap_or(0.0)),
-            backlog_cycle: fetch.find_backlog_cycle().map(|cycle| cycle.min(i64::MAX as u64)),
+            backlog_cycle: skipped_cycle
+                .or(fetch.find_backlog_cycle())
+                .map(|cycle| cycle.min(i64::MAX as u64)),
         }
     }
 }

@@ -341,17 +341,21 @@ impl Recorder {
         cycles.extend(saved.keys().take(1).flat_map(|first| self.oldest_cycle.max(*first)..self.first_cycle));
         cycles.extend(self.previous_cycles.values().filter(|cycle| **cycle > report.finished_cycle));
         // A decision lists the cycles that have had a binding round, but only those under its own manifest.
-        let mut is_under_manifest = report.manifest_version == 1;
+        let mut has_earlier_round = false;
         for cycle in cycles {
             let is_used = used_cycles.as_ref().is_none_or(|used_cycles| used_cycles.contains(cycle));
-            is_under_manifest |= is_used && used_cycles.is_some();
+            has_earlier_round |= is_used && used_cycles.is_some();
+            let is_under_manifest = has_earlier_round || report.manifest_version == 1;
             let has_round = self.has_known_round(cycle, report);
             if saved.contains_key(&cycle) || (self.roundless_cycles.contains(&cycle) && !has_round) {
                 continue;
             }
             if has_round || is_used || !is_under_manifest || Some(cycle) >= latest_cycle {
                 missing.push(cycle);
-            } else if !is_latest_ahead && saved.range(..cycle).next().is_some() {
+            } else if !is_latest_ahead && saved.range(..cycle).next().is_none() {
+                // The list of a later epoch also has the cycles before the mesh's start.
+                self.roundless_cycles.extend((!has_earlier_round).then_some(cycle));
+            } else if !is_latest_ahead {
                 self.roundless_cycles.insert(cycle);
                 match self.events.back_mut() {
                     Some(RecorderEvent::NoRound { last_cycle, .. }) if *last_cycle + 1 == cycle => {
@@ -515,9 +519,12 @@ impl Recorder {
 
     /// Returns the event for a cycle that is known to have a round, the first time that one of its parts has failed.
     fn report_delay(&self, cycle: u64, fetch: &mut CycleFetch) -> Option<RecorderEvent> {
+        // From an epoch on, the list has every cycle since 1970, and so shows nothing.
+        let is_listed =
+            |latest: &CertifiedRound| latest.used_cycles.contains(cycle) && !latest.used_cycles.contains(0);
         let has_round = fetch.verified.is_some()
             || fetch.has_known_round
-            || self.latest_round.as_ref().is_some_and(|latest| latest.used_cycles.contains(cycle));
+            || self.latest_round.as_ref().is_some_and(is_listed);
         let cause = fetch
             .parts
             .iter()
@@ -529,6 +536,7 @@ impl Recorder {
 
     /// Returns a key that is highest for the cycle to poll first. Among the cycles after the latest known round, each gets
     /// one holder's answer before any gets another, since they may all lack a round. An earlier one gets its first answer so.
+    /// A cycle that leaves a gap in the file precedes those before the file's first, which may predate the mesh.
     fn rank_cycle(&self, cycle: u64, report: &ArchiveReport) -> impl Ord + use<> {
         let failure_count = self
             .fetches
@@ -544,6 +552,7 @@ impl Recorder {
             is_urgent,
             self.has_known_round(cycle, report),
             is_after_latest.then_some(Reverse(failure_count)),
+            self.writer.get_stored_cycles().is_some_and(|stored| stored.range(..cycle).next().is_some()),
             failure_count == 0,
         )
     }

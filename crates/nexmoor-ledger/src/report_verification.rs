@@ -9,6 +9,7 @@ use rusqlite::OptionalExtension;
 use rusqlite::types::Value;
 
 use crate::missing_reports::has_sequences;
+use crate::repetitions::list_short_ids;
 use crate::reports::{REPORT_COLUMNS, ReportRow, VerifiedReport, verify_in_parallel};
 use crate::verification::{check_ancestry, compare_value};
 use crate::{Ledger, LedgerError, LedgerManifest, Verification};
@@ -110,6 +111,12 @@ fn verify_report(
         report.reports.get(index).ok_or_else(|| LedgerError::Invalid("its batch lacks it".into()))?;
     if row.is_some() && !has_sequences(&ledger.connection, number, signed)? {
         return Err(LedgerError::Invalid("the table delivery_sequences lacks it".into()));
+    }
+    let query = "SELECT 1 FROM delivery_ids WHERE device = ? AND short_id = ? AND report = ?";
+    for short_id in list_short_ids(signed).into_iter().filter(|_| row.is_some()) {
+        if !ledger.connection.prepare_cached(query)?.exists((signed.device, short_id, number))? {
+            return Err(LedgerError::Invalid("the table delivery_ids lacks it".into()));
+        }
     }
     for ((name, value), expected) in
         REPORT_COLUMNS.iter().zip(&values).zip(&report.list_values(index, manifest_key))

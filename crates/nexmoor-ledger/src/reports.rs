@@ -18,6 +18,7 @@ use rusqlite::{Transaction, TransactionBehavior, params_from_iter};
 use serde::{Deserialize, Serialize};
 
 use crate::missing_reports::insert_sequences;
+use crate::repetitions::insert_ids;
 use crate::{Ledger, LedgerError, LedgerManifest};
 
 /// `boot` is the device's key prefix and the boot's id. A range of cycles is indexed under the smallest of
@@ -42,7 +43,9 @@ pub(crate) const SIGNED_REPORT_SCHEMA: &str = "
     CREATE TABLE delivery_batches (id BLOB NOT NULL PRIMARY KEY) WITHOUT ROWID;
 ";
 /// The tables that format version 4 has added.
-pub(crate) const SEQUENCE_TABLES: [&str; 7] = [
+pub(crate) const SEQUENCE_TABLES: [&str; 9] = [
+    "delivery_ids",
+    "delivery_matches",
     "delivery_signatures",
     "delivery_batches",
     "delivery_holders",
@@ -75,7 +78,7 @@ pub(crate) struct VerifiedReport {
 pub(crate) struct ReportRow {
     pub id: ReportId,
     pub index: usize,
-    report: DeliveryReport,
+    pub report: DeliveryReport,
 }
 
 impl ReportRow {
@@ -205,6 +208,7 @@ impl VerifiedReport {
             }
             if has_sequences {
                 insert_sequences(transaction, number, report)?;
+                insert_ids(transaction, number, report)?;
             }
         }
         if let Some(number) = last_number.filter(|_| has_sequences) {
@@ -291,7 +295,11 @@ impl Ledger {
         if !self.has_report_tables {
             return Ok(0);
         }
-        let query = format!("SELECT count(*) FROM ({})", build_number_query());
+        let mut query = format!("SELECT count(*) FROM ({})", build_number_query());
+        if self.has_sequence_tables {
+            query =
+                format!("SELECT ({query}) + count(*) FROM delivery_matches WHERE cycle BETWEEN ?1 AND ?2");
+        }
         Ok(self.connection.query_row(&query, list_adjacent_cycles(cycle).into_inner(), |row| row.get(0))?)
     }
 

@@ -3,14 +3,16 @@
 //! Invariant: such a device adds an entry about each cycle that it runs in, and numbers its entries without a gap.
 
 use nexmoor_core::Mesh;
-use nexmoor_core::delivery::{KeyPrefix, SEQUENCES_PER_CYCLE, get_key_prefix};
+use nexmoor_core::delivery::{KeyPrefix, SEQUENCES_PER_CYCLE, count_holdback_cycles, get_key_prefix};
 use rusqlite::OptionalExtension;
 
 use crate::missing_reports::ReportGap;
 use crate::{Ledger, LedgerError};
 
-/// A device's reports end at most this many cycles before the latest round that it was present in, unless some are overdue.
-pub(crate) const MAX_LAG_CYCLE_COUNT: u64 = 3;
+/// Returns the most cycles from the end of a device's reports to the latest round that it was present in, unless some are overdue.
+pub(crate) fn get_max_lag(mesh: &Mesh) -> u64 {
+    3 + u64::from(count_holdback_cycles(mesh))
+}
 
 /// The end of a stored report.
 struct ReportEnd {
@@ -82,7 +84,7 @@ impl Ledger {
         let mut gaps = Vec::new();
         for (node, device) in mesh.get_nodes().zip(&mesh.get_manifest().devices) {
             let key = get_key_prefix(mesh, node);
-            let is_overdue = |end: &ReportEnd| end.cycle < latest.cycle.saturating_sub(MAX_LAG_CYCLE_COUNT);
+            let is_overdue = |end: &ReportEnd| end.cycle < latest.cycle.saturating_sub(get_max_lag(mesh));
             let Some(end) = self.find_report_end(key, u64::MAX)?.filter(is_overdue) else { continue };
             let query = "SELECT 1 FROM delivery_ends WHERE device = ? AND sequence >= ?";
             if !self.has_valve(key, &end)?
@@ -93,7 +95,7 @@ impl Ledger {
             let query = "SELECT cycles.cycle FROM cycles CROSS JOIN devices USING (cycle)
                 WHERE cycles.cycle BETWEEN ? AND ? AND device_index = ? AND device = ? AND state IN ('settled', 'partial')
                 ORDER BY cycles.cycle DESC LIMIT 1";
-            let min_cycle = if is_latest_only { latest.cycle } else { end.cycle + MAX_LAG_CYCLE_COUNT + 1 };
+            let min_cycle = if is_latest_only { latest.cycle } else { end.cycle + get_max_lag(mesh) + 1 };
             let values = (min_cycle, latest.cycle, node.0, device.name.as_str());
             let present_cycle = self.connection.prepare_cached(query)?.query_row(values, |row| row.get(0));
             gaps.extend(present_cycle.optional()?.map(|cycle| ReportGap {
@@ -130,11 +132,16 @@ impl Ledger {
     }
 
     /// Returns whether the device with `key` had a valve shortly before `cycle`.
-    pub(crate) fn was_valve_active(&self, key: KeyPrefix, cycle: u64) -> Result<bool, LedgerError> {
+    pub(crate) fn was_valve_active(
+        &self,
+        mesh: &Mesh,
+        key: KeyPrefix,
+        cycle: u64,
+    ) -> Result<bool, LedgerError> {
         if !self.has_sequence_tables {
             return Ok(false);
         }
-        let is_recent = |end: &ReportEnd| end.cycle >= cycle.saturating_sub(MAX_LAG_CYCLE_COUNT);
+        let is_recent = |end: &ReportEnd| end.cycle >= cycle.saturating_sub(get_max_lag(mesh));
         self.find_report_end(key, cycle)?.filter(is_recent).map_or(Ok(false), |end| self.has_valve(key, &end))
     }
 }

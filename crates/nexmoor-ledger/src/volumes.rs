@@ -179,9 +179,15 @@ impl Ledger {
         reports.sort_by_key(|stored| stored.report.device);
         for reports in reports.chunk_by(|first, second| first.report.device == second.report.device) {
             let selected = Vec::from_iter(reports.iter().map(|stored| select_entries(&stored.report, cycle)));
+            let mut billed = selected.clone();
+            for (billed, stored) in billed.iter_mut().zip(reports) {
+                for entry in std::mem::take(&mut billed.entries) {
+                    billed.entries.extend((!self.is_repetition(&stored.report, &entry)?).then_some(entry));
+                }
+            }
             let adjacent = adjacent_reports.get(&reports[0].report.device).into_iter().flatten();
             let delivery =
-                summarize_reports(selected.iter().chain(adjacent)).remove(&cycle).unwrap_or_default();
+                summarize_reports(billed.iter().chain(adjacent)).remove(&cycle).unwrap_or_default();
             let is_first_cycle = |stored: &&StoredReport| {
                 stored.report.entries.first().is_some_and(|entry| entry.cycle == cycle)
             };
@@ -310,7 +316,10 @@ impl Ledger {
         }
         for key in earlier.get_nodes().map(|node| get_key_prefix(earlier, node)) {
             let is_unclaimed = statements.get(&key).is_some_and(|own| own.delivery.is_unclaimed);
-            if !is_unclaimed && self.was_valve_active(key, cycle)? && !self.has_skipped_cycle(key, cycle)? {
+            if !is_unclaimed
+                && self.was_valve_active(earlier, key, cycle)?
+                && !self.has_skipped_cycle(key, cycle)?
+            {
                 return Ok(false);
             }
         }

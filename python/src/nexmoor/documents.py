@@ -179,11 +179,14 @@ class Status:
     replicas: list[DeviceName]
     neighbors: list[Neighbor]
     problems: list[Problem]
+    is_retiring: bool = False
+    """Whether a stored manifest retires or replaces this device. The agent then exits for good."""
 
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
         stored, acknowledged = document["stored_version"], document["acknowledged_version"]
         converted = {
+            "is_retiring": document.get("is_retiring", False),
             "catch_up_round": None
             if document["is_catching_up"]
             else document["incarnation"] - INCARNATION_OFFSET,

@@ -91,6 +91,7 @@ pub(crate) fn report_status(driver: &Driver) -> StatusReport {
         manifest_version: mesh.get_manifest().version,
         log_id: driver.agent.get_log_id().map(|log_id| log_id.to_string()),
         update: driver.report_update(),
+        is_retiring: driver.agent.is_retiring(),
         uptime_s: (now - Instant(0)).as_secs_f64(),
         mesh_time_unix_s: driver.agent.get_mesh_time(now).as_secs_f64(),
         round: status.round.0,

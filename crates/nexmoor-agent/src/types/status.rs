@@ -25,6 +25,9 @@ pub struct StatusReport {
     pub log_id: Option<String>,
     /// The fleet change that is under way, if any.
     pub update: Option<UpdateReport>,
+    /// Whether that change retires or replaces this device. The agent then exits for good, so no later water can be reported.
+    #[serde(default)]
+    pub is_retiring: bool,
     /// The seconds since the agent started.
     pub uptime_s: f64,
     /// The Unix time by which the agent tells the cycle. Unlike the device's clock, it follows the other devices.

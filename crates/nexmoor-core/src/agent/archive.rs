@@ -120,6 +120,11 @@ impl Agent {
         self.protocol.participant.outcomes.get_latest()?.evaluator.header.get_latest_binding_cycle()
     }
 
+    /// Returns whether the stored manifest retires or replaces this device.
+    pub fn is_retiring(&self) -> bool {
+        self.protocol.deliveries.is_retiring
+    }
+
     /// Returns the archived manifests that this device ran before the present one.
     pub fn list_former_manifests(&self) -> impl Iterator<Item = &Arc<SignedManifest>> {
         self.protocol.archive.list_former_manifests()

@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::redating::DatedDelivery;
 use super::report::{MAX_MISSED_COUNT, MAX_REPORT_ENTRY_COUNT, shorten_id};
 use super::{
     ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, ReplicatedEntries, SEQUENCES_PER_CYCLE, Sequences,
@@ -44,7 +45,11 @@ pub(super) fn build_reports(
     device: KeyPrefix,
     entries: impl Iterator<Item = NumberedEntry>,
 ) -> Vec<DeliveryReport> {
-    let entries = Vec::from_iter(entries.take(MAX_REPORT_ENTRY_COUNT));
+    split_reports(device, &Vec::from_iter(entries.take(MAX_REPORT_ENTRY_COUNT)))
+}
+
+/// As [`build_reports`], for all of `entries`.
+pub(super) fn split_reports(device: KeyPrefix, entries: &[NumberedEntry]) -> Vec<DeliveryReport> {
     let runs = entries
         .chunk_by(|first, second| first.boot == second.boot && first.sequence == second.previous_sequence);
     let build_report = |run: &[NumberedEntry]| {
@@ -116,6 +121,8 @@ pub(crate) struct Accounts {
     /// The highest `maximum` of the allocation stage that an input has stated at a claim or a report.
     pub(super) highest_maximum: f64,
     /// Oldest first.
+    pub(super) dated_deliveries: Vec<DatedDelivery>,
+    /// Oldest first.
     receipts: Vec<Receipt>,
     /// Oldest first.
     accounts: Vec<Account>,
@@ -168,6 +175,13 @@ impl From<format1::Accounts> for Accounts {
 impl Accounts {
     pub(super) fn list_receipts(&self) -> &[Receipt] {
         &self.receipts
+    }
+
+    /// Returns the cycle before which this disk has forgotten its claims.
+    pub(super) fn find_first_remembered_cycle(&self) -> u64 {
+        let cycles =
+            self.receipts.iter().filter(|receipt| receipt.granted.is_some()).map(|receipt| receipt.cycle);
+        cycles.min().unwrap_or(0)
     }
 
     pub(super) fn find_receipt(&self, id: ClaimHash) -> Option<Receipt> {

@@ -6,7 +6,7 @@
 //! confirmation. The caller replies only once the [`Accounts`] are durable.
 
 use super::accounts::{Accounts, MAX_ENTRY_COUNT, Receipt, StoredClaim};
-use super::report::GRANT_ID;
+use super::report::{GRANT_ID, MAX_MISSED_COUNT};
 use super::{ClaimHash, Entry, Event, HISTORY_TIME, MAX_VOLUME};
 use crate::crypto::Digest;
 use crate::manifest::Policy;
@@ -196,7 +196,7 @@ struct CycleProgress {
     cycle: u64,
     /// The latest one.
     view: CycleView,
-    /// Whether this boot was confirmed before the cycle began, so that no other boot has run in it.
+    /// Whether this boot has run since before the cycle began, so that no other boot has run in it.
     is_exclusive: bool,
     was_grantable: bool,
     was_offered: bool,
@@ -223,6 +223,19 @@ fn has_reported_water(accounts: &Accounts, view: &CycleView) -> bool {
 /// Returns whether `accounts` know every grant of `round`, as the binding round of `cycle`.
 fn knows_grants(accounts: &Accounts, cycle: u64, round: Round) -> bool {
     accounts.open_mark.is_some_and(|(open_cycle, first_round)| open_cycle == cycle && first_round <= round)
+}
+
+/// Returns the entry for the whole cycles from `time` until that of `view`, if `accounts` were last used before them. Only the
+/// monotonic clock counts them, since no round has confirmed the time meanwhile.
+fn find_missed_cycles(accounts: &Accounts, view: &CycleView, time: Instant) -> Option<Entry> {
+    let [end_ms, next_ms] = view.bounds_ms;
+    let period_ms = next_ms.saturating_sub(end_ms);
+    let cycle_count =
+        ((view.times[1] - time).as_millis() as u64).checked_div(period_ms)?.min(MAX_MISSED_COUNT.into());
+    let (cycle, start_ms) =
+        (view.cycle.checked_sub(cycle_count)?, end_ms.checked_sub(cycle_count * period_ms)?);
+    let entry = view.build_entry(Event::Missed { cycle_count: cycle_count as u16 });
+    (cycle_count > 0 && accounts.open_mark?.0 < cycle).then_some(Entry { cycle, start_ms, end_ms, ..entry })
 }
 
 /// Returns the Unix times at which `cycle` starts and ends, in milliseconds.
@@ -281,6 +294,8 @@ pub(crate) struct Claims {
     pub(super) signed_sequence: u64,
     /// When this boot first observed a cycle.
     start_time: Option<Instant>,
+    /// Since when it has had neither a confirmation nor an allocation, as from its start or from an epoch on.
+    unconfirmed_since: Option<Instant>,
     progress: Option<CycleProgress>,
 }
 
@@ -319,12 +334,16 @@ impl Claims {
     pub fn observe_cycle(&mut self, accounts: &mut Accounts, view: &CycleView) -> bool {
         let [now, cycle_start] = view.times;
         let start_time = *self.start_time.get_or_insert(now);
-        let Some(mut confirmed_round) = view.confirmed_round else { return false };
+        let Some(mut confirmed_round) = view.confirmed_round else {
+            self.unconfirmed_since = view.allocation.is_none().then(|| self.unconfirmed_since.unwrap_or(now));
+            return false;
+        };
+        let was_used_before = accounts.open_mark.is_some_and(|(cycle, _)| cycle < view.cycle);
+        let unconfirmed_since =
+            self.unconfirmed_since.take().filter(|time| was_used_before && *time < cycle_start);
+        let missed = unconfirmed_since.and_then(|time| find_missed_cycles(accounts, view, time));
         // No earlier boot has run in this cycle. An empty disk does not rely on that, since the clocks may have been set back.
-        if self.progress.is_none()
-            && start_time < cycle_start
-            && accounts.open_mark.is_some_and(|(cycle, _)| cycle < view.cycle)
-        {
+        if self.progress.is_none() && start_time < cycle_start && was_used_before {
             confirmed_round = Round(0);
         }
         let (cycle, mut has_changed) = (view.cycle, false);
@@ -334,13 +353,14 @@ impl Claims {
                 if let Some(previous) = previous.filter(|previous| previous.cycle < cycle) {
                     self.close_cycle(accounts, previous);
                 }
+                missed.into_iter().for_each(|entry| accounts.append_entry(self.boot, entry));
                 if !knows_grants(accounts, cycle, confirmed_round) {
                     accounts.open_mark = Some((cycle, confirmed_round));
                     accounts.open_start_ms = Some(view.bounds_ms[0]);
                 }
                 has_changed = true;
-                let is_exclusive =
-                    previous.is_some_and(|previous| previous.cycle.checked_add(1) == Some(cycle));
+                let is_exclusive = unconfirmed_since.is_some()
+                    || previous.is_some_and(|previous| previous.cycle.checked_add(1) == Some(cycle));
                 CycleProgress { cycle, is_exclusive, ..CycleProgress::default() }
             }
         };

@@ -1,29 +1,27 @@
 //! A collecting site's side: packs its shard's signed reports into one batch, and takes that to the replicas. The
-//! batch has the sum of the devices' own BLS signatures. In a mesh without BLS keys, the site certifies it instead.
+//! batch has the sum of the devices' own BLS signatures.
 //!
 //! Invariant: a device is acknowledged only once a replica on another device has stored a batch with its reports. A collector stores nothing
 //! and starts each cycle empty, since the devices repeat what is not acknowledged.
 
 use alloc::collections::BTreeMap;
-use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::placement::get_batch_threshold;
+use super::placement::list_collectors;
 use super::report::{MAX_BATCH_ENTRY_COUNT, MAX_REPORT_ENTRY_COUNT, ReportBatch};
 use super::transfer::{Transfer, send_acknowledgment};
-use super::{DeliveryReport, ReportAction, ReportRequest, SignedReport};
-use crate::crypto::{AggregateSignature, Digest, encode_value};
+use super::{DeliveryReport, ReportRequest, SignedReport};
+use crate::crypto::{AggregateSignature, Digest};
 use crate::environment::Environment;
-use crate::rpc::{OutboundRequest, RetryPolicy, Topic};
+use crate::rpc::Topic;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::transport::Audience;
-use crate::wire::{ConfirmationStatus, Item, Statement};
+use crate::wire::ConfirmationStatus;
 use crate::{Instant, NodeId};
 
 /// The percentages of a cycle at which a collector closes a batch. Valves report at any time, and each further batch
-/// costs a certificate. The last one leaves time for its copies.
+/// costs a signature. The last one leaves time for its copies.
 const CLOSING_PERCENTAGES: [u32; 2] = [50, 83];
 /// Devices send nothing to a collector after this percentage of a cycle.
 const LAST_SENDING_PERCENTAGE: u32 = 80;
@@ -42,23 +40,16 @@ pub(super) fn is_collecting(environment: &Environment) -> bool {
     position.elapsed < position.period * LAST_SENDING_PERCENTAGE / 100
 }
 
-/// Returns the content of `reports`, if they are at most `max_entry_count` entries that their own devices have signed.
-fn verify_device_reports(
-    environment: &Environment,
-    reports: &[SignedReport],
-    max_entry_count: usize,
-) -> Option<Vec<(NodeId, DeliveryReport)>> {
-    (reports.len() <= max_entry_count).then_some(())?;
-    let verify_report = |signed: &SignedReport| {
-        match environment.mesh.get_manifest().has_aggregation_keys() {
-            true => matches!(signed, SignedReport::Aggregate(..)) && signed.unpack_reports()?.len() == 1,
-            false => matches!(signed, SignedReport::Device(..)),
-        }
-        .then_some(())?;
+/// Returns the content of `reports`, if they are rows that their own devices have signed, with the entries of one report.
+fn verify_rows(environment: &Environment, reports: &[SignedReport]) -> Option<Vec<(NodeId, DeliveryReport)>> {
+    (reports.len() <= MAX_REPORT_ENTRY_COUNT).then_some(())?;
+    let verify_row = |signed: &SignedReport| {
+        (matches!(signed, SignedReport::Aggregate(..)) && signed.unpack_reports()?.len() == 1)
+            .then_some(())?;
         signed.verify_reports(&environment.mesh, &*environment.verifier)?.pop()
     };
-    let verified: Vec<_> = reports.iter().map(verify_report).collect::<Option<_>>()?;
-    (count_entries(&verified) <= max_entry_count).then_some(verified)
+    let verified: Vec<_> = reports.iter().map(verify_row).collect::<Option<_>>()?;
+    (count_entries(&verified) <= MAX_REPORT_ENTRY_COUNT).then_some(verified)
 }
 
 /// Returns the sum of the signatures of `reports`, if each has a BLS signature.
@@ -73,25 +64,6 @@ fn add_signatures(reports: &[SignedReport]) -> Option<AggregateSignature> {
 
 fn count_entries(reports: &[(NodeId, DeliveryReport)]) -> usize {
     reports.iter().map(|(_, report)| report.entries.len()).sum()
-}
-
-/// Votes for the batch of `reports`, if `sender` and this device are in the site of their shard.
-pub(super) fn handle_sign_request(
-    runtime: &mut Runtime,
-    sender: NodeId,
-    reports: &[SignedReport],
-) -> Option<()> {
-    let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
-    let shard = mesh.get_node_shard(verify_device_reports(environment, reports.get(..1)?, usize::MAX)?[0].0);
-    let members = get_batch_threshold(mesh, shard).members;
-    (!mesh.get_manifest().has_aggregation_keys()
-        && members.contains(&sender)
-        && members.contains(&environment.node))
-    .then_some(())?;
-    let batch = ReportBatch::new(mesh, verify_device_reports(environment, reports, MAX_BATCH_ENTRY_COUNT)?)?;
-    let vote = environment.sign_vote(batch.get_digest(mesh));
-    runtime.send_reply(sender, &Item::Vote(vote));
-    Some(())
 }
 
 /// The latest request of one device in this cycle.
@@ -111,17 +83,12 @@ enum SubmissionState {
     Finished(ConfirmationStatus),
 }
 
-enum BatchState {
-    Certifying { batch: ReportBatch, digest: Digest, request: Arc<ReportRequest> },
-    Replicating(Transfer),
-}
-
 #[derive(Default)]
 pub(super) struct Collector {
     cycle: u64,
     submissions: BTreeMap<NodeId, Submission>,
     /// The one batch that is outstanding.
-    batch: Option<BatchState>,
+    batch: Option<Transfer>,
 }
 
 impl Collector {
@@ -139,23 +106,17 @@ impl Collector {
 
     /// Takes the `request` of `sender` into the next batch. It replaces an earlier one, whose entries it repeats.
     pub fn handle_request(&mut self, runtime: &mut Runtime, sender: NodeId, request: &ReportRequest) {
-        let (Runtime { environment, transport, .. }, id) = (&*runtime, request.compute_id());
+        let (environment, id) = (&runtime.environment, request.compute_id());
         self.follow_cycle(environment);
-        let threshold = get_batch_threshold(&environment.mesh, environment.mesh.get_node_shard(sender));
-        let can_certify = threshold.members.contains(&environment.node)
-            && (environment.mesh.get_manifest().has_aggregation_keys()
-                || threshold
-                    .is_met(&environment.mesh, &transport.list_reachable(environment, &threshold.members)));
+        let collectors = list_collectors(&environment.mesh, environment.mesh.get_node_shard(sender));
         let status = match self.submissions.get(&sender).filter(|submission| submission.id == id) {
             Some(Submission { state: SubmissionState::Finished(status), .. }) => *status,
-            _ if !can_certify => ConfirmationStatus::Unable,
+            _ if !collectors.contains(&environment.node) => ConfirmationStatus::Unable,
             Some(_) => ConfirmationStatus::Working,
             None => {
-                let Some(verified) =
-                    verify_device_reports(environment, &request.reports, MAX_REPORT_ENTRY_COUNT).filter(
-                        |verified| !verified.is_empty() && verified.iter().all(|(node, _)| *node == sender),
-                    )
-                else {
+                let Some(verified) = verify_rows(environment, &request.reports).filter(|verified| {
+                    !verified.is_empty() && verified.iter().all(|(node, _)| *node == sender)
+                }) else {
                     return;
                 };
                 let (signed, closing_time) = (request.reports.clone(), get_closing_time(environment));
@@ -168,7 +129,7 @@ impl Collector {
     }
 
     /// Closes a batch at its time, or earlier if it is full or has a report of each device.
-    fn poll_new_batch(&mut self, environment: &mut Environment) -> Option<BatchState> {
+    fn poll_new_batch(&mut self, environment: &mut Environment) -> Option<Transfer> {
         let mesh = environment.mesh.clone();
         let pending = self.submissions.iter().filter_map(|(node, submission)| match &submission.state {
             SubmissionState::Pending { verified, closing_time, .. } => {
@@ -193,41 +154,16 @@ impl Collector {
                 content.extend(verified);
             }
         }
-        let batch = ReportBatch::new(&mesh, content)?;
-        if let Some(signature) = add_signatures(&reports) {
-            let signed = SignedReport::Aggregate(batch, signature);
-            return Some(BatchState::Replicating(Transfer::new(Vec::from([signed]), 0)));
-        }
-        let request = ReportRequest { action: ReportAction::Sign, reports };
-        Some(BatchState::Certifying { digest: batch.get_digest(&mesh), batch, request: Arc::new(request) })
+        let signed = SignedReport::Aggregate(ReportBatch::new(&mesh, content)?, add_signatures(&reports)?);
+        Some(Transfer::new(Vec::from([signed]), 0))
     }
 
-    /// Certifies and replicates the batches that are due, and acknowledges their devices.
+    /// Replicates the batches that are due, and acknowledges their devices.
     pub fn advance_batch(&mut self, runtime: &mut Runtime) {
         if self.batch.is_none() {
             self.batch = self.poll_new_batch(&mut runtime.environment);
         }
-        if let Some(BatchState::Certifying { batch, digest, request }) = &self.batch {
-            let Runtime { environment, rpc, .. } = runtime;
-            rpc.publish_topic(Topic::SignReports, *digest, || {
-                let (mesh, item) = (&environment.mesh, Item::DeliveryReports(request.clone()));
-                let threshold = get_batch_threshold(mesh, batch.get_shard());
-                // The signers get one copy after the other.
-                let airtime = mesh.get_manifest().radio.get_airtime(encode_value(&item).len() as u32);
-                let response_time =
-                    environment.timing.get_local_timeout() + airtime * 2 * threshold.count as u32;
-                OutboundRequest {
-                    policy: RetryPolicy { response_time, ..RetryPolicy::DEFAULT },
-                    threshold: Some(threshold.clone()),
-                    ..OutboundRequest::new(Audience::Committee, threshold.members, item)
-                }
-            });
-            if let Some(signatures) = rpc.poll_signatures(environment, Topic::SignReports) {
-                let signed = SignedReport::Batch(batch.clone(), signatures.clone());
-                self.batch = Some(BatchState::Replicating(Transfer::new(Vec::from([signed]), 0)));
-            }
-        }
-        if let Some(BatchState::Replicating(transfer)) = &mut self.batch
+        if let Some(transfer) = &mut self.batch
             && transfer.poll_copies(runtime, false, Topic::BatchedReports)
         {
             let sole_replica = transfer.find_sole_replica();

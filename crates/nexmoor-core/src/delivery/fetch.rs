@@ -8,7 +8,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use super::bundle::MAX_BATCH_COUNT;
-use super::replica::{INDEX_PAGE_LENGTH, IndexPage, TIME_CURSOR, encode_selection};
+use super::replica::{INDEX_PAGE_LENGTH, IndexPage, PREVIEW_FLAG, TIME_CURSOR, encode_selection};
 use super::{ReportId, SignedReport};
 use crate::archive::{PartStatus, RETENTION_TIME};
 use crate::crypto::decode_value;
@@ -81,8 +81,10 @@ impl Holder {
 
     /// Returns the start of the next page. The margin covers wrong clocks, and gives a new ledger the reports of the cycles
     /// that the sites still hold.
-    fn get_cursor(&self, unix_s: f64) -> u64 {
-        self.cursor.unwrap_or(TIME_CURSOR + (self.read_s.min(unix_s) - RETENTION_TIME.as_secs_f64()) as u64)
+    fn get_cursor(&self, unix_s: f64, is_preview: bool) -> u64 {
+        let (margin_s, flag) =
+            if is_preview { (0.0, PREVIEW_FLAG) } else { (RETENTION_TIME.as_secs_f64(), 0) };
+        self.cursor.unwrap_or(TIME_CURSOR + (self.read_s.min(unix_s) - margin_s) as u64) | flag
     }
 
     fn handle_index(&mut self, unix_s: f64, page: Option<IndexPage>) {
@@ -107,6 +109,7 @@ pub struct ReportFetch {
     lagging_holders: BTreeMap<String, f64>,
     /// Whether no earlier recorder of this ledger has read the holders.
     is_first: bool,
+    is_preview: bool,
     known_ids: BTreeSet<ReportId>,
     /// `known_ids`, oldest first.
     known_order: VecDeque<ReportId>,
@@ -125,6 +128,11 @@ impl ReportFetch {
     /// Returns a fetch that needs no report which its replicas had well before the Unix time `start_s`.
     pub fn new(start_s: f64) -> Self {
         Self { start_s, ..Self::default() }
+    }
+
+    /// Returns a fetch of only the reports that arrive from `start_s` on, for a caller that fetches the earlier ones later.
+    pub fn new_preview(start_s: f64) -> Self {
+        Self { is_preview: true, ..Self::new(start_s) }
     }
 
     /// Continues from the [`Self::list_lagging_holders`] of an earlier recorder. Without one, a holder that cannot be reached
@@ -267,7 +275,7 @@ impl ReportFetch {
             return Ok(());
         }
         if matches!(holder.step, Step::ReadIndex) {
-            let cycle = holder.get_cursor(holder.request_s.unwrap_or_default());
+            let cycle = holder.get_cursor(holder.request_s.unwrap_or_default(), self.is_preview);
             let key = PartKey { cycle, region: Some(PartKey::REPORT_INDEX_REGION) };
             decode_part(poll_part(key)?).into_iter().for_each(|page| holder.handle_index(unix_s, page));
             if let Step::ReadReports { page, .. } = &holder.step {

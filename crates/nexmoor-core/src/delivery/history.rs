@@ -7,10 +7,14 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::accounts::{MAX_ENTRY_COUNT, NumberedEntry, Receipt, build_reports, number_entries};
-use super::report::PackedReport;
-use super::transfer::collect_chunk;
-use super::{Accounts, ClaimHash, Entry, Event, SignedReport, get_key_prefix};
+use super::accounts::{
+    MAX_ENTRY_COUNT, NumberedEntry, Receipt, build_reports, number_entries, split_reports,
+};
+use super::report::{MAX_HISTORY_ENTRY_COUNT, PackedReport};
+use super::{
+    Accounts, ClaimHash, Entry, Event, SignedReport, get_key_prefix, list_adjacent_cycles, shorten_id,
+};
+use crate::archive::CHUNK_BYTES;
 use crate::crypto::encode_value;
 use crate::environment::Environment;
 use crate::time::Duration;
@@ -23,6 +27,8 @@ pub const MAX_HISTORY_BYTES: usize = 1 << 20;
 const BYTES_PER_CYCLE: usize = 34;
 /// The entries in a page. Each write wears a whole page of flash.
 const PAGE_ENTRY_COUNT: usize = 32;
+/// The bytes of a signature and of the variant's tag.
+const SIGNED_REPORT_OVERHEAD: usize = 65;
 
 /// An entry of the history's log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,11 +95,12 @@ impl History {
     }
 
     /// Returns the receipt of the latest outage water with `id` among all entries that this device has. A client may repeat more
-    /// reports than `accounts` keep receipts of.
+    /// reports than `accounts` keep receipts of. The `outage_water`, a cycle and a volume, may also repeat a grant's delivery in an
+    /// adjacent cycle, whose short id the ledger may lack.
     pub(super) fn find_outage_receipt(
         &self,
         accounts: &Accounts,
-        id: ClaimHash,
+        (id, outage_water): (ClaimHash, Option<(u64, f64)>),
         copied_sequence: u64,
     ) -> Option<Receipt> {
         let kept = Vec::from_iter(accounts.list_entries(0));
@@ -116,19 +123,26 @@ impl History {
             let is_replicated = later_count < MAX_ENTRY_COUNT
                 && sequence <= accounts.get_replicated_sequence().max(copied_sequence);
             let (delivered, time_ms) = (Some(volume), Some(start_ms));
-            (own_id == id && start_ms == entry.end_ms).then_some(Receipt {
-                id,
-                cycle,
-                delivered,
-                time_ms,
-                manifest_version,
-                is_replicated,
-                ..Receipt::default()
-            })
+            let repeats_grant = |(outage_cycle, outage_volume)| {
+                (shorten_id(id), outage_volume) == (own_id, volume)
+                    && list_adjacent_cycles(outage_cycle).contains(&cycle)
+            };
+            ((own_id == id && start_ms == entry.end_ms) || outage_water.is_some_and(repeats_grant)).then_some(
+                Receipt {
+                    id,
+                    cycle,
+                    delivered,
+                    time_ms,
+                    manifest_version,
+                    is_replicated,
+                    ..Receipt::default()
+                },
+            )
         })
     }
 
-    /// Returns about a chunk of signed reports, with the first `max_entry_count` entries after `sequence` that this device has.
+    /// Returns up to a chunk of signed reports, with up to `max_entry_count` entries after `sequence`. If they do not fit, it first
+    /// omits the short ids of the claims that `accounts` have forgotten, so that a day of metered deliveries takes one chunk.
     pub fn sign_reports(
         &self,
         environment: &Environment,
@@ -142,11 +156,24 @@ impl History {
             sequence = sequence.max(numbered.sequence);
             is_new
         });
-        let reports =
-            build_reports(get_key_prefix(&environment.mesh, environment.node), entries.take(max_entry_count))
-                .into_iter();
-        collect_chunk(
-            reports.map(|report| SignedReport::sign_report(environment, &report.remove_reported_grants())),
-        )
+        let entries = Vec::from_iter(entries.take(max_entry_count.min(MAX_HISTORY_ENTRY_COUNT)));
+        let (device, mut entry_count, mut id_cycle) =
+            (get_key_prefix(&environment.mesh, environment.node), entries.len(), 0);
+        loop {
+            let reports = split_reports(device, &entries[..entry_count]).into_iter();
+            let reports = Vec::from_iter(
+                reports.map(|report| report.remove_reported_grants().remove_short_ids(id_cycle)),
+            );
+            let count_bytes =
+                |report| encode_value(&PackedReport::new(report)).len() + SIGNED_REPORT_OVERHEAD;
+            let byte_count: usize = reports.iter().map(count_bytes).sum();
+            if byte_count < CHUNK_BYTES || entry_count == 1 {
+                return reports.iter().map(|report| SignedReport::sign_report(environment, report)).collect();
+            }
+            match accounts.find_first_remembered_cycle() {
+                cycle if cycle > id_cycle => id_cycle = cycle,
+                _ => entry_count = (entry_count * CHUNK_BYTES / byte_count * 15 / 16).max(1),
+            }
+        }
     }
 }

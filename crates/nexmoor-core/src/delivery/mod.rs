@@ -39,13 +39,14 @@ pub use self::history::{HISTORY_TIME, MAX_HISTORY_BYTES};
 pub(crate) use self::history::{History, HistoryPage};
 pub(crate) use self::limit::{compute_share_limit, read_maximums};
 pub(crate) use self::placement::list_holders;
-use self::redating::UncheckedDates;
+pub use self::placement::{count_holdback_cycles, is_fetch_slow};
+use self::redating::DateChecker;
 pub use self::replica::{IndexPage, MAX_REPLICA_BYTES};
 pub(crate) use self::replica::{Replica, ReplicaChange};
 use self::replication::Replication;
 pub use self::report::{
     ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, MAX_VOLUME, PackedReport, ReportAction, ReportBatch,
-    ReportId, ReportRequest, SEQUENCES_PER_CYCLE, Sequences, SignedReport, get_key_prefix,
+    ReportId, ReportRequest, SEQUENCES_PER_CYCLE, Sequences, SignedReport, get_key_prefix, shorten_id,
 };
 use self::standby::CopySender;
 pub use self::standby::{MAX_COPY_WAIT, ReplicatedEntries};
@@ -54,7 +55,7 @@ pub(crate) use self::transfer::get_write_interval;
 use crate::Instant;
 use crate::manifest::Policy;
 use crate::storage::Store;
-use crate::time::Duration;
+use crate::time::{Duration, Uptime};
 
 /// The state of this layer in one boot, under any manifest.
 #[derive(Default)]
@@ -62,7 +63,7 @@ pub(crate) struct Deliveries {
     claims: Claims,
     replication: Replication,
     copy_sender: CopySender,
-    unchecked_dates: UncheckedDates,
+    date_checker: DateChecker,
     /// The latest cycle whose binding round has reached this device under this manifest.
     bound_cycle: Option<u64>,
     /// The store's revision that holds every claim and report. It is `None` at first, since the state that an agent starts
@@ -79,14 +80,19 @@ pub(crate) struct Deliveries {
 impl Deliveries {
     /// Returns the state of the boot with the random id `boot`.
     pub fn new(boot: [u8; 6]) -> Self {
-        Self { claims: Claims::new(boot), ..Self::default() }
+        Self { claims: Claims::new(boot), date_checker: DateChecker::new(boot), ..Self::default() }
+    }
+
+    /// States that the system's monotonic clock shows `uptime` at `now`.
+    pub fn set_uptime(&mut self, now: Instant, uptime: Uptime) {
+        self.date_checker.set_uptime(now, uptime);
     }
 
     /// Continues the boot of `predecessor`, which ran the previous manifest on another [`Store`].
     pub fn inherit_state(&mut self, predecessor: &mut Self, store: &mut Store) {
         self.claims = core::mem::take(&mut predecessor.claims);
         self.copy_sender = core::mem::take(&mut predecessor.copy_sender);
-        self.unchecked_dates = core::mem::take(&mut predecessor.unchecked_dates);
+        self.date_checker = core::mem::take(&mut predecessor.date_checker);
         self.revision = predecessor.revision.map(|_| store.request_revision());
     }
 
@@ -103,7 +109,7 @@ impl Deliveries {
         }
         let accounts = store.modify_accounts();
         let has_changed = self.claims.observe_cycle(accounts, view);
-        let is_redated = self.unchecked_dates.correct_dates(accounts, self.claims.boot, view, schedule);
+        let is_redated = self.date_checker.correct_dates(accounts, self.claims.boot, view, schedule);
         if is_redated {
             self.revision = Some(store.request_revision());
         } else if has_changed && accounts.latest_claim.is_some() {
@@ -203,8 +209,13 @@ impl Deliveries {
     ) -> Result<Poll<Delivery>, ReportError> {
         let id = claims::hash_claim_id(claim_id).map_err(ReportError::InvalidClaimId)?;
         let accounts = store.modify_accounts();
+        let outage_water = match time {
+            DeliveryTime::Age(age) => Some((policy.locate_cycle(mesh_time.saturating_sub(age)).0, volume)),
+            _ => None,
+        };
         if accounts.find_receipt(id).is_none()
-            && let Some(receipt) = history.find_outage_receipt(accounts, id, self.copy_sender.copied_sequence)
+            && let Some(receipt) =
+                history.find_outage_receipt(accounts, (id, outage_water), self.copy_sender.copied_sequence)
         {
             accounts.insert_receipt(receipt);
         }
@@ -215,9 +226,10 @@ impl Deliveries {
             time,
         )?;
         if let (true, None, DeliveryTime::Age(age)) = (is_new, delivery.granted, time)
-            && let Some(last) = store.get_state().device.accounts.list_entries(0).last()
+            && let accounts = store.modify_accounts()
+            && let Some(last) = accounts.list_entries(0).last()
         {
-            self.unchecked_dates.insert_delivery(last.entry, (now, age), policy.period);
+            self.date_checker.insert_delivery(accounts, last.entry, (now, age), (mesh_time, policy.period));
         }
         self.poll_durability(store, is_new, delivery, ReportError::WriteFailed)
     }

@@ -21,6 +21,8 @@ pub(super) const INDEX_PAGE_LENGTH: usize = 64;
 /// Added to a Unix time to request the [`IndexPage`] from the first report that has arrived since, and not from a serial
 /// number. A recorder that starts then lists only what it may lack.
 pub(super) const TIME_CURSOR: u64 = 1 << 40;
+/// Added to either by a recorder that has skipped earlier reports, which therefore do not count as fetched.
+pub(super) const PREVIEW_FLAG: u64 = 1 << 41;
 /// The most acknowledgments that wait for a write. The senders of further reports repeat them.
 const MAX_ACKNOWLEDGMENT_COUNT: usize = 256;
 /// A recorder that keeps up fetches a report within this many periods.
@@ -262,6 +264,7 @@ impl Replica {
 
     /// Returns the page at `cursor`, which is a serial number or has [`TIME_CURSOR`], at `mesh_time` with this `period`.
     pub fn read_index_page(&mut self, cursor: u64, (mesh_time, period): (Duration, Duration)) -> IndexPage {
+        let (is_preview, cursor) = (cursor & PREVIEW_FLAG != 0, cursor & !PREVIEW_FLAG);
         let first_serial = match cursor.checked_sub(TIME_CURSOR) {
             Some(time_s) => {
                 let first = self.reports.iter().find(|(_, held)| held.arrival_s >= time_s);
@@ -269,7 +272,9 @@ impl Replica {
             }
             None => u32::try_from(cursor).unwrap_or(u32::MAX),
         };
-        self.fetched_serial = first_serial.min(self.next_serial);
+        if !is_preview {
+            self.fetched_serial = first_serial.min(self.next_serial);
+        }
         let (reports, overdue_s) = (
             self.reports.range(first_serial..),
             mesh_time.saturating_sub(period * OVERDUE_PERIOD_COUNT).as_secs(),

@@ -7,10 +7,13 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::accounts::{NumberedEntry, build_reports};
-use super::collector::{Collector, get_closing_time, handle_sign_request, is_collecting};
-use super::placement::{get_batch_threshold, has_batches, list_holders};
+use super::collector::{Collector, get_closing_time, is_collecting};
+use super::placement::{count_holdback_cycles, has_batches, is_held_back, list_collectors, list_holders};
 use super::transfer::{Transfer, collect_chunk, get_response_time, get_spread_time, send_acknowledgment};
-use super::{Deliveries, Event, Replica, ReportAction, ReportRequest, SignedReport, format1, get_key_prefix};
+use super::{
+    Deliveries, DeliveryReport, Event, Replica, ReportAction, ReportRequest, SignedReport, format1,
+    get_key_prefix,
+};
 use crate::archive::{CHUNK_BYTES, get_chunk_interval, poll_pause};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
@@ -73,7 +76,7 @@ impl OwnTransfer {
         let mesh = &environment.mesh;
         let call = rpc.publish_topic(Topic::CollectedReports, id, || {
             // The members take turns, so one that acknowledges and drops leaves gaps, which a recorder notices.
-            let mut members = get_batch_threshold(mesh, mesh.get_node_shard(environment.node)).members;
+            let mut members = list_collectors(mesh, mesh.get_node_shard(environment.node));
             let rotation = cycle % members.len().max(1) as u64;
             members.rotate_left(rotation as usize);
             let work_time =
@@ -128,7 +131,6 @@ impl Deliveries {
                 self.keep_copies(runtime, replica, (sender, request), replicated)
             }
             ReportAction::Collect => self.replication.collector.handle_request(runtime, sender, request),
-            ReportAction::Sign => _ = handle_sign_request(runtime, sender, &request.reports),
         }
     }
 
@@ -180,11 +182,13 @@ impl Deliveries {
                 .any(|own| is_outage_report(&own.entry.event))
             && poll_recovery_end(&mut runtime.environment, &runtime.transport);
         let mut entries = runtime.get_device_state().accounts.list_entries(sequence).map(|own| own.entry);
+        let (environment, cycle) = (&runtime.environment, runtime.environment.get_cycle_position().cycle);
         entries.any(|entry| match entry.event {
             _ if self.is_retiring => true,
-            Event::Claimed { .. } => entry.cycle != runtime.environment.get_cycle_position().cycle,
+            _ if is_held_back(&environment.mesh, environment.node, [entry.cycle, cycle]) => false,
+            Event::Claimed { .. } => entry.cycle != cycle,
             Event::Missed { .. } => is_recovered,
-            Event::Offered => is_recovered || entry.cycle != runtime.environment.get_cycle_position().cycle,
+            Event::Offered => is_recovered || entry.cycle != cycle,
             _ => true,
         })
     }
@@ -233,7 +237,10 @@ impl Deliveries {
                 && matches!(last.entry.event, Event::Claimed { .. })
         });
         let sign_entries = |entries: &[NumberedEntry]| {
-            let reports = build_reports(device, entries.iter().copied());
+            let mut reports = build_reports(device, entries.iter().copied());
+            if count_holdback_cycles(&environment.mesh) > 0 {
+                reports = reports.into_iter().map(DeliveryReport::remove_reported_grants).collect();
+            }
             let signed = collect_chunk(reports.iter().map(|report| {
                 let row = if is_direct { None } else { SignedReport::sign_row(environment, report) };
                 row.unwrap_or_else(|| SignedReport::sign_report(environment, report))

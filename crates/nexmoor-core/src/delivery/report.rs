@@ -6,20 +6,21 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::packing::{pack_reports, unpack_reports};
-use super::placement::{get_batch_threshold, has_batches};
+use super::packing::{pack_reports, unpack_reports, unpack_rows_of_batches};
 use super::{ReplicatedEntries, ReportBundle, format1};
 use crate::crypto::{AggregateSignature, Digest, Signature, Verifier};
 use crate::environment::Environment;
 use crate::manifest::Policy;
 use crate::time::Duration;
-use crate::wire::{Signatures, Statement, verify_device};
+use crate::wire::verify_device;
 use crate::{Mesh, NodeId, ZoneId};
 
-/// The most entries in one report.
+/// The most entries in one report to a collector or a replica.
 pub(super) const MAX_REPORT_ENTRY_COUNT: usize = 128;
 /// The most entries in one [`ReportBatch`].
 pub(super) const MAX_BATCH_ENTRY_COUNT: usize = 2 * MAX_REPORT_ENTRY_COUNT;
+/// The most entries in a report from a device's history: the claims and deliveries of over a day.
+pub(super) const MAX_HISTORY_ENTRY_COUNT: usize = 3 * MAX_BATCH_ENTRY_COUNT;
 /// The most cycles in one [`Event::Missed`].
 pub(super) const MAX_MISSED_COUNT: u16 = 1000;
 /// The largest volume of one delivery. It keeps every total finite.
@@ -32,7 +33,7 @@ const MAX_SEQUENCE: u64 = 1 << 62;
 /// The id in the entry of a grant. A device grants a cycle once, so the cycle identifies the grant.
 pub(super) const GRANT_ID: ClaimHash = [0; 8];
 /// The bytes of a claim's id that the entry of its delivery keeps. They are compared only if the device, the volume and
-/// nearly the cycle are equal too, and each byte slows a recorder's catch-up by a quarter.
+/// nearly the cycle are equal too, and each byte adds a sixth to a bundle.
 const SHORT_ID_BYTES: usize = 3;
 
 /// The first bytes of a device's signing key. Unlike a [`NodeId`], it is the same under every manifest.
@@ -45,7 +46,7 @@ pub type ReportId = [u8; 8];
 pub(super) type SignatureHash = [u8; 8];
 
 /// Returns the id in the entry of the delivery under the claim `id`.
-pub(super) fn shorten_id(mut id: ClaimHash) -> ClaimHash {
+pub fn shorten_id(mut id: ClaimHash) -> ClaimHash {
     id[SHORT_ID_BYTES..].fill(0);
     id
 }
@@ -201,9 +202,19 @@ impl DeliveryReport {
         self
     }
 
+    /// Removes the short ids of the grants' deliveries before `cycle`, which are two thirds of their bytes.
+    pub(super) fn remove_short_ids(mut self, cycle: u64) -> Self {
+        for entry in
+            self.entries.iter_mut().filter(|entry| entry.cycle < cycle && entry.event.is_grant_delivery())
+        {
+            entry.event = Event::Delivered { id: GRANT_ID, volume: entry.event.get_volume() };
+        }
+        self
+    }
+
     fn is_well_formed(&self) -> bool {
         let Sequences { previous, first, last } = self.sequences;
-        (1..=MAX_REPORT_ENTRY_COUNT).contains(&self.entries.len())
+        (1..=MAX_HISTORY_ENTRY_COUNT).contains(&self.entries.len())
             && previous < first
             && (first..=MAX_SEQUENCE).contains(&last)
             && self.entries.iter().all(|entry| entry.event.is_well_formed() && entry.cycle <= MAX_SEQUENCE)
@@ -224,7 +235,8 @@ impl PackedReport {
     }
 
     pub(super) fn unpack_report(&self) -> Option<DeliveryReport> {
-        let [(_, report)] = <[_; 1]>::try_from(unpack_reports(&self.bytes)?).ok()?;
+        let rows = unpack_rows_of_batches(&self.bytes, MAX_HISTORY_ENTRY_COUNT / MAX_BATCH_ENTRY_COUNT)?;
+        let [(_, report)] = <[_; 1]>::try_from(rows).ok()?;
         Some(DeliveryReport { device: self.device, boot: self.boot, ..report })
             .filter(DeliveryReport::is_well_formed)
     }
@@ -243,10 +255,6 @@ pub struct ReportBatch {
     pub(super) bytes: Vec<u8>,
 }
 
-impl Statement for ReportBatch {
-    const DOMAIN: &'static str = "report batch";
-}
-
 impl ReportBatch {
     /// Returns the batch of the verified `reports`, unless they are too long or of several shards.
     pub(super) fn new(mesh: &Mesh, reports: Vec<(NodeId, DeliveryReport)>) -> Option<Self> {
@@ -257,10 +265,6 @@ impl ReportBatch {
         let rows = reports.into_iter().map(|(node, report)| (node, report.remove_reported_grants()));
         let bytes = pack_reports(&Vec::from_iter(rows));
         Some(Self { manifest_version: mesh.get_manifest().version, shard, bytes })
-    }
-
-    pub(super) fn get_shard(&self) -> ZoneId {
-        self.shard
     }
 
     fn unpack_reports(&self, mesh: &Mesh) -> Option<Vec<(NodeId, DeliveryReport)>> {
@@ -311,8 +315,6 @@ pub enum SignedReport {
     Format1(format1::SignedReport),
     /// One report with its device's signature.
     Device(PackedReport, Signature),
-    /// A shard's reports with the certificate of its planned collecting site. It is valid only in a large mesh without BLS keys.
-    Batch(ReportBatch, Signatures),
     /// A shard's reports with the sum of their own devices' BLS signatures, so that no other device can alter one.
     Aggregate(ReportBatch, AggregateSignature),
     /// Several of those with the sum of their signatures. Only a recorder gets this form.
@@ -372,9 +374,8 @@ impl SignedReport {
     pub(super) fn unpack_reports(&self) -> Option<Vec<DeliveryReport>> {
         match self {
             Self::Format1(signed) => Some(Vec::from([signed.report.to_report()])),
-            Self::Device(PackedReport { bytes, .. }, _)
-            | Self::Batch(ReportBatch { bytes, .. }, _)
-            | Self::Aggregate(ReportBatch { bytes, .. }, _) => {
+            Self::Device(packed, _) => Some(Vec::from([packed.unpack_report()?])),
+            Self::Aggregate(ReportBatch { bytes, .. }, _) => {
                 Some(unpack_reports(bytes)?.into_iter().map(|(_, report)| report).collect())
             }
             Self::Bundle(bundle, _) => {
@@ -393,7 +394,7 @@ impl SignedReport {
         match self {
             Self::Format1(signed) => signed.report.device == get_key_prefix(mesh, node),
             Self::Device(packed, _) => packed.device == get_key_prefix(mesh, node),
-            Self::Batch(batch, _) | Self::Aggregate(batch, _) => {
+            Self::Aggregate(batch, _) => {
                 self.has_known_signers(mesh)
                     && unpack_reports(&batch.bytes).into_iter().flatten().any(|(own, _)| own == node)
             }
@@ -406,7 +407,7 @@ impl SignedReport {
         match self {
             Self::Format1(_) => None,
             Self::Device(packed, _) => Some(packed.unpack_report()?.entries.last()?.manifest_version),
-            Self::Batch(batch, _) | Self::Aggregate(batch, _) => Some(batch.manifest_version),
+            Self::Aggregate(batch, _) => Some(batch.manifest_version),
             Self::Bundle(bundle, _) => Some(bundle.manifest_version),
         }
     }
@@ -416,9 +417,7 @@ impl SignedReport {
         match self {
             Self::Format1(signed) => find_device(mesh, signed.report.device).is_some(),
             Self::Device(packed, _) => find_device(mesh, packed.device).is_some(),
-            Self::Batch(batch, _) | Self::Aggregate(batch, _) => {
-                batch.manifest_version == mesh.get_manifest().version
-            }
+            Self::Aggregate(batch, _) => batch.manifest_version == mesh.get_manifest().version,
             Self::Bundle(bundle, _) => bundle.manifest_version == mesh.get_manifest().version,
         }
     }
@@ -434,15 +433,6 @@ impl SignedReport {
                 (report.is_well_formed().then(|| report.to_report())?, report.get_digest(mesh), signature)
             }
             Self::Device(packed, signature) => (packed.unpack_report()?, packed.get_digest(mesh), signature),
-            Self::Batch(batch, signatures) => {
-                let is_certified = self.has_known_signers(mesh)
-                    && !mesh.get_manifest().has_aggregation_keys()
-                    && has_batches(mesh)
-                    && mesh.get_shards().contains(&batch.shard)
-                    && get_batch_threshold(mesh, batch.shard).is_met(mesh, &signatures.list_signers())
-                    && signatures.verify(mesh, verifier, batch.get_digest(mesh));
-                return is_certified.then(|| batch.unpack_reports(mesh))?;
-            }
             Self::Aggregate(batch, signature) => {
                 let rows = self.has_known_signers(mesh).then(|| batch.unpack_reports(mesh))?;
                 return rows.filter(|rows| verify_rows(mesh, verifier, rows, signature));
@@ -465,8 +455,6 @@ pub enum ReportAction {
     Store,
     /// As a member of the sender's collecting site: acknowledge once the replicas hold a batch with the reports.
     Collect,
-    /// As a member of the sender's own site: vote for the batch of the reports.
-    Sign,
     /// As a neighbor: drop the standby copies of these entries, and acknowledge once those of the reports are durable.
     Keep(ReplicatedEntries),
 }

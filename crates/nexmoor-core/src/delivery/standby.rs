@@ -14,7 +14,7 @@ use super::replication::MAX_REQUEST_BYTES;
 use super::transfer::{collect_chunk, send_acknowledgment};
 use super::{
     Deliveries, Event, KeyPrefix, Replica, ReportAction, ReportId, ReportRequest, SignedReport,
-    get_key_prefix,
+    count_holdback_cycles, get_key_prefix,
 };
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
@@ -142,7 +142,8 @@ impl StandbyCopies {
         environment: &mut Environment,
         is_retiring: bool,
     ) -> Vec<(KeyPrefix, SignedReport)> {
-        let (now, delay) = (environment.now, environment.mesh.get_policy().period * STANDBY_PERIOD_COUNT);
+        let period_count = STANDBY_PERIOD_COUNT + count_holdback_cycles(&environment.mesh);
+        let (now, delay) = (environment.now, environment.mesh.get_policy().period * period_count);
         let (mut due, mut byte_count) = (Vec::new(), self.count_bytes());
         self.copies.retain_mut(|copy| {
             let deadline = *copy.renewal_time.get_or_insert(now) + delay;

@@ -267,6 +267,38 @@ fn a_restarted_device_has_each_delivery_of_35_days_in_a_bounded_history() {
 }
 
 #[test]
+fn a_day_of_metered_deliveries_takes_one_chunk_and_only_its_forgotten_claims_lack_their_ids() {
+    let (environment, mut history, mut accounts) =
+        (Environment::for_ring(4), History::default(), Accounts::default());
+    let (mut claims, get_volume) = (create_boot(0), |cycle| libm::round(draw_volume(cycle) * 1e3) / 1e3);
+    let get_id = |cycle: u64| claims::hash_claim_id(&cycle.to_string()).unwrap();
+    let (policy, cycles) = (create_policy(), FIRST_CYCLE..FIRST_CYCLE + 300);
+    for cycle in cycles.clone() {
+        let (view, context) = (create_view(cycle, 4.0), (1, &policy, policy.get_cycle_start(cycle)));
+        claims.observe_cycle(&mut accounts, &view);
+        claims.claim_cycle(&mut accounts, &view, (get_id(cycle), None), Some(4.0)).unwrap();
+        claims
+            .report_delivery(&mut accounts, context, (get_id(cycle), get_volume(cycle)), DeliveryTime::Claim)
+            .unwrap();
+        replicate_accounts(&mut accounts);
+        write_history(&mut history, &environment, &mut accounts);
+    }
+    let signed = history.sign_reports(&environment, &accounts, 0, usize::MAX);
+    assert!(encode_value(&signed).len() <= crate::archive::CHUNK_BYTES);
+    let build_event = |cycle| {
+        let id = if cycle >= cycles.end - 32 { shorten_id(get_id(cycle)) } else { GRANT_ID };
+        Event::Delivered { id, volume: get_volume(cycle) }
+    };
+    let events = signed[0].unpack_reports().unwrap().remove(0).entries.into_iter().map(|entry| entry.event);
+    assert!(events.eq(cycles.clone().map(build_event)));
+    // The agent itself recognizes a repetition of such a report.
+    let receipts = [get_volume(FIRST_CYCLE), 9.0].map(|volume| {
+        history.find_outage_receipt(&accounts, (get_id(FIRST_CYCLE), Some((FIRST_CYCLE + 1, volume))), 0)
+    });
+    assert_eq!(receipts.map(|receipt| Some(receipt?.cycle)), [Some(FIRST_CYCLE), None]);
+}
+
+#[test]
 fn outage_water_keeps_its_time_at_a_device_that_has_missed_a_change_to_a_longer_period() {
     let (former, mut accounts) = (create_policy(), Accounts::default());
     let mut policy = Policy { period: PERIOD * 4, ..create_policy() };
@@ -507,6 +539,7 @@ fn a_restored_replica_lacks_what_it_has_handed_over_and_rewrites_the_reports_of_
 fn a_handover_omits_only_old_reports_that_a_recorder_has_passed() {
     let mut replica = create_replica(0, 0..5);
     replica.read_index_page(3, (Duration::ZERO, PERIOD));
+    replica.read_index_page(5 | replica::PREVIEW_FLAG, (Duration::ZERO, PERIOD));
     let counts = [RETENTION_TIME, RETENTION_TIME * 2].map(|time| {
         replica.remove_fetched_reports(time);
         replica.list_reports().count()

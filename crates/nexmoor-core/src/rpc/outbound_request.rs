@@ -85,9 +85,8 @@ pub(crate) enum Topic {
     OwnReports(usize),
     HeldReports(usize),
     BatchedReports(usize),
-    /// From a device to its collector, and from that to its signers.
+    /// From a device to its collector.
     CollectedReports,
-    SignReports,
     /// From a device to a neighbor.
     StandbyCopy,
 }

@@ -20,7 +20,7 @@ pub use self::links::export_links;
 pub use self::periods::BillingPeriod;
 use self::periods::PeriodExporter;
 use crate::receipts::read_offers;
-use crate::valve_reports::MAX_LAG_CYCLE_COUNT;
+use crate::valve_reports::get_max_lag;
 use crate::{
     BilledCycle, CycleAssessment, CycleRow, DeviceRow, DeviceState, Gap, Ledger, LedgerError, LedgerManifest,
     MissingReports, UnlistedDevice, Volumes, find_allocation_stage, list_cycles_and_gaps,
@@ -130,10 +130,9 @@ fn awaits_statements(
     row: &CycleRow,
 ) -> Result<bool, LedgerError> {
     let (window, period) = manifest.mesh.get_policy().get_cycle_lengths(row.cycle);
-    let query = "cycle > ? ORDER BY cycle LIMIT ?";
+    let (query, max_lag) = ("cycle > ? ORDER BY cycle LIMIT ?", get_max_lag(&manifest.mesh));
     Ok(row.duration_s > Some(period.saturating_sub(window).as_secs_f64())
-        && (ledger.select_cycles(query, [row.cycle, MAX_LAG_CYCLE_COUNT])?.len() as u64)
-            < MAX_LAG_CYCLE_COUNT
+        && (ledger.select_cycles(query, [row.cycle, max_lag])?.len() as u64) < max_lag
         && ledger.has_sequence_tables
         && ledger.start_replay(registry, row.cycle).is_ok_and(|(_, replay)| replay.count_iterations() == 0))
 }

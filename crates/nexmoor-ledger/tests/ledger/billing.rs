@@ -423,6 +423,7 @@ fn a_ledger_of_format_version_2_takes_reports_and_keeps_the_users_tables() {
     record_interval(&mut simulation, &file, 0.0, 59.0);
     let file = file.copy_and_alter(
         "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; DROP TABLE log_identity; PRAGMA user_version = 2;
+        DROP TABLE delivery_ids; DROP TABLE delivery_matches;
         DROP TABLE delivery_signatures; DROP TABLE delivery_batches; DROP TABLE delivery_holders;
         DROP TABLE delivery_sequences; DROP TABLE delivery_gaps; DROP TABLE delivery_progress; DROP TABLE delivery_ends;
         CREATE TABLE reports AS SELECT cycle FROM cycles; CREATE TABLE log (message TEXT)",

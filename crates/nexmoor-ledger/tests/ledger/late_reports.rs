@@ -1,8 +1,10 @@
 //! Reports that are repeated, that wait at a cut-off replica, or that outlast their manifests.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
+use nexmoor_core::crypto::Digest;
 use nexmoor_core::delivery::DeliveryTime;
 use nexmoor_core::wire::PartKey;
 use nexmoor_ledger::{Grouping, export_csv};
@@ -90,10 +92,74 @@ fn outage_water_with_the_volume_of_a_claims_report_and_another_id_is_billed_too(
     assert_eq!([60, 19].map(|age_s| bill_report_after_disk_loss("outage", age_s)), [3.0; 2]);
 }
 
-/// The neighbor's copy of the first report reaches the ledger after the repetition, which is dated to the next cycle.
+/// The valve reports 1.5 in each of cycles 0 to 6, with or without a claim, and loses its disk. In cycle 10 it repeats the report
+/// of cycle 5, with an age that names a later cycle or an earlier one.
+#[test]
+fn a_report_that_is_repeated_on_an_empty_disk_with_a_wrong_age_is_billed_once() {
+    for (has_claim, age_s) in [(true, 0), (true, 540), (false, 0), (false, 540)] {
+        let scenario =
+            build_short_scenario(9, 12, 60.0).add_fault(FaultKind::WipeDisk, [VALVE.0], 430.0, 431.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        for claim_id in 0..7 {
+            simulation.run_until(60.0 * f64::from(claim_id) + 20.0);
+            if has_claim {
+                simulation.claim_cycle(VALVE, &claim_id.to_string()).unwrap().unwrap();
+            }
+            simulation.report_delivery(VALVE, &claim_id.to_string(), 1.5, NOW).unwrap().unwrap();
+        }
+        simulation.run_until(620.0);
+        let time = DeliveryTime::Age(Duration::from_secs(age_s));
+        simulation.report_delivery(VALVE, "5", 1.5, time).unwrap().unwrap();
+        record_interval(&mut simulation, &file, 620.0, 719.0);
+        assert_eq!(sum_volumes(&file).delivered, 10.5, "has_claim = {has_claim}, age_s = {age_s}");
+    }
+}
+
+/// The two ids share the bytes that the entry of a grant's delivery keeps.
+#[test]
+fn outage_water_with_the_volume_and_the_short_id_of_an_earlier_grant_on_its_own_disk_is_billed() {
+    let mut ids = BTreeMap::new();
+    let find_collision = |claim_id: String| {
+        let short_id: [u8; 3] = Digest::compute("claim id", claim_id.as_str()).to_prefix();
+        Some([ids.insert(short_id, claim_id.clone())?, claim_id])
+    };
+    let [grant_id, outage_id] =
+        (0..u32::MAX).map(|index| index.to_string()).find_map(find_collision).unwrap();
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 6, 60.0), 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(20.0);
+    simulation.claim_cycle(VALVE, &grant_id).unwrap().unwrap();
+    for (time_s, claim_id) in [(20.0, grant_id), (260.0, outage_id)] {
+        simulation.run_until(time_s);
+        simulation.report_delivery(VALVE, &claim_id, 1.5, NOW).unwrap().unwrap();
+    }
+    record_interval(&mut simulation, &file, 260.0, 359.0);
+    assert_eq!(sum_volumes(&file).delivered, 3.0);
+}
+
+/// The valve reports 0.25 in each of 40 boots, and then delivers in four cycles. The recorder is stopped for those cycles.
+#[test]
+fn the_reports_of_many_boots_and_those_after_them_are_billed_in_their_cycles() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 1, 60.0), 1).unwrap(), TemporaryLedger::new());
+    for index in 0..40 {
+        let time_s = 10.0 + f64::from(index);
+        simulation.inject_fault(&Fault::new(FaultKind::Crash, [VALVE.0], time_s, time_s + 0.1)).unwrap();
+        simulation.run_until(time_s + 0.2);
+        simulation.report_delivery(VALVE, &index.to_string(), 0.25, NOW).unwrap().unwrap();
+    }
+    record_interval(&mut simulation, &file, 50.0, 599.0);
+    (10..14).for_each(|cycle| {
+        _ = deliver_water(&mut simulation, VALVE, 60.0 * f64::from(cycle) + 20.0, Some(1.5))
+    });
+    record_interval(&mut simulation, &file, 850.0, 950.0);
+    assert_eq!(list_billed_fields(&file, "delivered"), ["10", "1.5", "1.5", "1.5", "1.5"]);
+}
+
+/// The neighbor's copy of the first report reaches the ledger after the repetition, which is dated to a later cycle.
 #[test]
 fn a_report_that_arrives_after_its_repetition_lists_the_repetitions_cycle_as_changed() {
-    for has_claim in [true, false] {
+    for (has_claim, cycle_count) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
         let (mut simulation, file) =
             (Simulation::new(&build_short_scenario(9, 6, 60.0), 1).unwrap(), TemporaryLedger::new());
         simulation.run_until(20.0);
@@ -108,13 +174,15 @@ fn a_report_that_arrives_after_its_repetition_lists_the_repetitions_cycle_as_cha
         assert!(simulation.wait_for_delivery_copy(VALVE, "claim"));
         let time_s = simulation.get_time_s();
         simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, [VALVE.0], time_s, 62.0)).unwrap();
-        simulation.run_until(80.0);
+        simulation.run_until(20.0 + 60.0 * cycle_count as f64);
         simulation.report_delivery(VALVE, "claim", 1.5, NOW).unwrap().unwrap();
         record_interval(&mut simulation, &file, 80.0, 170.0);
-        let cycles = [0, 1].map(|offset| simulation.get_first_cycle() + offset);
+        let cycles = [0, cycle_count].map(|offset| simulation.get_first_cycle() + offset);
         assert_eq!(list_billed_fields(&file, "cycle"), [cycles[1].to_string()]);
         let cursor = file.open_ledger().find_last_report().unwrap();
+        let range_count = file.open_ledger().count_report_ranges(cycles[1]).unwrap();
         record_interval(&mut simulation, &file, 170.0, 299.0);
+        assert!(file.open_ledger().count_report_ranges(cycles[1]).unwrap() > range_count);
         assert_eq!(list_billed_fields(&file, "cycle"), [cycles[0].to_string()]);
         let changes = file.open_ledger().list_volume_changes(cursor).unwrap();
         assert_eq!(Vec::from_iter(changes.devices_by_cycle.into_keys()), cycles);

@@ -337,6 +337,7 @@ fn a_ledger_of_format_version_1_takes_a_cycle_without_a_duration() {
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 100.0);
     let file = file.copy_and_alter(
         "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; DROP TABLE log_identity;
+        DROP TABLE delivery_ids; DROP TABLE delivery_matches;
         DROP TABLE delivery_signatures; DROP TABLE delivery_batches; DROP TABLE delivery_holders;
         DROP TABLE delivery_sequences; DROP TABLE delivery_gaps; DROP TABLE delivery_progress; DROP TABLE delivery_ends;
         PRAGMA writable_schema = ON; PRAGMA user_version = 1;

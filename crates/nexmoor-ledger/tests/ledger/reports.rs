@@ -7,7 +7,8 @@ use nexmoor_core::NodeId;
 use nexmoor_core::crypto::{SoftwareVerifier, decode_value, encode_value};
 use nexmoor_core::delivery::{Event, ReportBatch, ReportError, SignedReport};
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::wire::PartKey;
+use nexmoor_core::time::Uptime;
+use nexmoor_core::wire::{PartKey, Statement};
 use nexmoor_ledger::{Grouping, MissingReports, Recorder, export_csv};
 use nexmoor_processors::build_registry;
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
@@ -90,41 +91,48 @@ fn a_fleets_deliveries_arrive_within_a_cycle_in_certified_batches_of_a_few_bytes
     assert_eq!(file.copy_and_alter(statement).verify_against(&simulation).unwrap().valid_report_count, 0);
 }
 
-/// Returns whether a ledger accepts a batch that its site has certified, in a fleet with or without BLS keys, after checking
-/// that it accepts the recorded one. The site's members can certify any content in that way.
-fn accepts_site_certificate(has_aggregation_keys: bool) -> bool {
-    let mut scenario = build_fleet_scenario(2);
-    scenario.deployment.aggregates_signatures = Some(has_aggregation_keys);
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+#[test]
+fn a_whole_collecting_site_cannot_sign_for_the_devices_of_its_shard() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_fleet_scenario(2), 1).unwrap(), TemporaryLedger::new());
     simulation.run_until(25.0);
     let total = deliver_fleet_water(&mut simulation);
     record_interval(&mut simulation, &file, 25.0, 119.0);
     assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
-    let query = "SELECT content FROM delivery_signatures ORDER BY length(content) DESC LIMIT 1";
-    let content: Vec<u8> =
-        rusqlite::Connection::open(&file.path).unwrap().query_row(query, [], |row| row.get(0)).unwrap();
-    let (signed, mesh) = (decode_value::<SignedReport>(&content).unwrap(), simulation.get_mesh());
+    let (signed, mesh) = (list_signed_reports(&file).remove(0), simulation.get_mesh());
     let shard = mesh.get_node_shard(signed.verify_reports(mesh, &SoftwareVerifier).unwrap()[0].0);
-    let (SignedReport::Batch(batch, _) | SignedReport::Aggregate(batch, _)) = signed else {
-        panic!("{signed:?} is no batch")
-    };
+    let SignedReport::Aggregate(batch, _) = signed else { panic!("{signed:?} is no batch") };
     let members = &mesh.get_first_configuration().get_collecting_site(mesh, shard).members;
-    let signatures = simulation.get_plan().certify_statement(batch.clone(), members).signatures.clone();
-    let aggregate =
-        signatures.aggregate.iter().map(|sum| SignedReport::Aggregate(batch.clone(), sum.signature));
-    let mut forgeries = aggregate.chain([SignedReport::Batch(batch.clone(), signatures.clone())]);
-    forgeries.any(|forged| forged.verify_reports(mesh, &SoftwareVerifier).is_some())
+    let certificate = simulation.get_plan().certify_statement(CertifiedBatch(batch.clone()), members);
+    let forged = SignedReport::Aggregate(batch, certificate.signatures.aggregate.as_ref().unwrap().signature);
+    assert_eq!(forged.verify_reports(mesh, &SoftwareVerifier), None);
 }
 
-#[test]
-fn a_whole_collecting_site_cannot_sign_for_the_devices_of_its_shard() {
-    assert!(!accepts_site_certificate(true));
+#[derive(Clone, serde::Serialize)]
+struct CertifiedBatch(ReportBatch);
+
+impl Statement for CertifiedBatch {
+    const DOMAIN: &'static str = "report batch";
 }
 
+/// A signed report of every device takes the recorder over a third of the period.
 #[test]
-#[should_panic(expected = "the site can sign for its shard")]
-fn known_issue_a_collecting_site_can_falsify_its_shards_bills_in_a_mesh_without_bls_keys() {
-    assert!(!accepts_site_certificate(false), "the site can sign for its shard");
+fn in_a_large_mesh_without_bls_keys_each_device_signs_the_deliveries_of_several_cycles() {
+    let mut scenario = build_fleet_scenario(14);
+    scenario.deployment.aggregates_signatures = Some(false);
+    scenario.deployment.workflow.policy.period = Duration::from_secs(30);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let (mut recorder, mut total) = (file.create_recorder(), 0.0);
+    for cycle in 2..8 {
+        record_until(&mut simulation, &mut recorder, 30.0 * f64::from(cycle) + 27.0);
+        total += deliver_fleet_water(&mut simulation);
+    }
+    record_until(&mut simulation, &mut recorder, 419.0);
+    let reports = list_signed_reports(&file);
+    assert!(reports.iter().all(|signed| matches!(signed, SignedReport::Device(..))));
+    assert!(reports.len() <= 7 * FLEET_SIZE, "{} reports", reports.len());
+    assert_eq!(find_missing_reports(&file), MissingReports::default());
+    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9, "{:?} of {total}", sum_volumes(&file));
 }
 
 fn sum_all_volumes(file: &TemporaryLedger) -> f64 {
@@ -145,13 +153,11 @@ fn new_reports_arrive_while_the_recorder_fills_a_gap_of_many_rounds() {
 
 #[test]
 fn a_shard_whose_planned_site_is_dead_sends_its_reports_with_their_own_signatures() {
-    let mut scenario = build_fleet_scenario(6);
-    // With BLS keys, one member of the site suffices.
-    scenario.deployment.aggregates_signatures = Some(false);
+    let scenario = build_fleet_scenario(6);
     let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
     let site =
         mesh.get_first_configuration().get_collecting_site(&mesh, mesh.get_shards()[1]).members.clone();
-    let failed = site.iter().filter(|node| node.0 != 0).take(3).map(|node| node.0);
+    let failed = site.iter().map(|node| node.0);
     let scenario = scenario.add_fault(FaultKind::Crash, failed, 40.0, Fault::NEVER_S);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     let mut recorder = file.create_recorder();
@@ -195,6 +201,43 @@ fn a_backlog_arrives_in_bundles_and_a_restarted_recorder_fetches_none_again() {
     assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len());
 }
 
+/// The recorder stops for 100 cycles. Device 1 delivers in the first of them, like all others, and then fails for good.
+#[test]
+fn a_long_backlog_comes_from_the_devices_first_and_an_export_is_incomplete_until_the_replicas_are_read() {
+    let scenario = build_fleet_scenario(1).add_fault(FaultKind::Crash, [1], 199.0, Fault::NEVER_S);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 59.0);
+    simulation.run_until(85.0);
+    let total = deliver_fleet_water(&mut simulation);
+    simulation
+        .inject_fault(&Fault::new(
+            FaultKind::Crash,
+            (0..FLEET_SIZE as u32).filter(|node| *node != 1),
+            200.0,
+            6000.0,
+        ))
+        .unwrap();
+    simulation.run_until(6170.0);
+    let (mut recorder, mut states) = (file.create_recorder(), Vec::new());
+    for step in 1..=40 {
+        record_until(&mut simulation, &mut recorder, 6170.0 + 15.0 * f64::from(step));
+        let lacking_volume = total - sum_volumes(&file).delivered;
+        states.push((
+            (lacking_volume * 1e3).round() / 1e3,
+            find_missing_reports(&file).backlog_cycle.is_some(),
+        ));
+    }
+    states.dedup();
+    assert!(states.ends_with(&[(0.0, false)]), "{states:?}");
+    let reports = list_signed_reports(&file);
+    let history_count = reports.iter().filter(|signed| matches!(signed, SignedReport::Device(..))).count();
+    assert!(history_count > FLEET_SIZE * 2 / 3, "{history_count} reports");
+    assert!(
+        states.iter().all(|(lacking_volume, is_flagged)| *lacking_volume == 0.0 || *is_flagged),
+        "{states:?}"
+    );
+}
+
 /// Each bundle has the expected rows, and the signature of another one.
 #[test]
 fn the_batches_of_a_bundle_with_an_invalid_signature_are_fetched_one_by_one() {
@@ -217,25 +260,6 @@ fn the_batches_of_a_bundle_with_an_invalid_signature_are_fetched_one_by_one() {
         .record_until(&mut file.create_recorder(), 890.0);
     assert!(list_signed_reports(&file).iter().all(|signed| !matches!(signed, SignedReport::Bundle(..))));
     assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
-}
-
-#[test]
-fn a_site_cannot_certify_a_batch_in_a_mesh_that_sends_none() {
-    let mut simulation = Simulation::new(&build_short_scenario(9, 1, 60.0), 1).unwrap();
-    let (mesh, file) = (simulation.get_mesh().clone(), TemporaryLedger::new());
-    deliver_water(&mut simulation, NodeId(0), 20.0, Some(1.0));
-    record_interval(&mut simulation, &file, 20.0, 59.0);
-    let SignedReport::Device(packed, _) = list_signed_reports(&file).remove(0) else {
-        panic!("a batch was sent")
-    };
-    // The row of a device's own report is that of node 0.
-    let (_, _, rows): ([u8; 8], [u8; 6], Vec<u8>) = decode_value(&encode_value(&packed)).unwrap();
-    let shard = mesh.get_node_shard(NodeId(0));
-    let batch: ReportBatch =
-        decode_value(&encode_value(&(mesh.get_manifest().version, shard, rows))).unwrap();
-    let members = &mesh.get_first_configuration().get_collecting_site(&mesh, shard).members;
-    let signatures = simulation.get_plan().certify_statement(batch.clone(), members).signatures.clone();
-    assert_eq!(SignedReport::Batch(batch, signatures).verify_reports(&mesh, &SoftwareVerifier), None);
 }
 
 #[test]
@@ -403,16 +427,29 @@ fn outage_water_is_billed_by_its_time_after_a_change_of_period_and_blocks_no_lat
     assert_eq!(list_volumes(&file, VALVE, 7), [0.0, 0.0, 0.0, 0.5, 0.5, 0.0, 2.0]);
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Restart {
+    /// The system's monotonic clock runs on.
+    Agent,
+    System,
+}
+
+/// Gives the valve's agent the monotonic clock of a system that has run since the simulation began.
+fn set_uptime(simulation: &mut Simulation) {
+    let uptime = Uptime { clock_id: [1; 8], elapsed: Duration::from_secs_f64(simulation.get_time_s()) };
+    simulation.update_agent(VALVE, |agent, now| agent.set_uptime(now, uptime)).unwrap();
+}
+
 /// The valve's clock is wrong by `offset_s` while it is cut off. It reports outage water in cycles 1 and 2, and may restart
 /// before it returns. Returns its volumes in the first nine cycles, of which it claims the last.
-fn bill_misdated_water(offset_s: f64, has_restart: bool) -> Vec<f64> {
+fn bill_misdated_water(offset_s: f64, restart: Option<Restart>) -> Vec<f64> {
     let mut scenario = build_short_scenario(9, 12, 60.0).add_fault(
         FaultKind::ClockJump { offset_s },
         [VALVE.0],
         40.0,
         190.0,
     );
-    if has_restart {
+    if restart.is_some() {
         scenario = scenario.add_fault(FaultKind::Crash, [VALVE.0], 170.0, 171.0);
     }
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
@@ -422,7 +459,12 @@ fn bill_misdated_water(offset_s: f64, has_restart: bool) -> Vec<f64> {
     simulation.inject_fault(&Fault::new(FaultKind::Crash, [VALVE.0], 45.0, 46.0)).unwrap();
     for (time_s, volume) in [(100.0, 0.5), (160.0, 0.25)] {
         simulation.run_until(time_s);
+        set_uptime(&mut simulation);
         simulation.report_delivery(VALVE, &time_s.to_string(), volume, NOW).unwrap().unwrap();
+    }
+    simulation.run_until(172.0);
+    if restart == Some(Restart::Agent) {
+        set_uptime(&mut simulation);
     }
     simulation.run_until(510.0);
     if simulation.claim_cycle(VALVE, "claim").unwrap().is_ok() {
@@ -439,20 +481,22 @@ const REDATED_VOLUMES: [f64; 9] = [0.0, 0.5, 0.25, 0.0, 0.0, 0.0, 0.0, 0.0, 2.0]
 #[test]
 fn outage_water_under_a_wrong_clock_is_billed_in_its_true_cycle_and_blocks_no_later_claim() {
     for offset_s in [360.0, 86_400.0, -86_400.0] {
-        assert_eq!(bill_misdated_water(offset_s, false), REDATED_VOLUMES, "offset_s = {offset_s}");
+        assert_eq!(bill_misdated_water(offset_s, None), REDATED_VOLUMES, "offset_s = {offset_s}");
     }
 }
 
 /// The valve has a right clock, and reports outage water in cycles 1 and 2, while the other devices are off. They return at
-/// 200 s with clocks that are wrong until 500 s. The valve restarts before its reports, or while the mesh time is wrong.
+/// 200 s with clocks that are wrong until 500 s. The valve restarts before its reports, while the mesh time is wrong, or both.
 #[test]
 fn outage_water_under_a_right_clock_keeps_its_cycle_although_the_mesh_returns_with_wrong_clocks() {
-    for (offset_s, restart_s) in [(86_400.0, 70.0), (-86_400.0, 70.0), (86_400.0, 450.0), (-86_400.0, 450.0)]
-    {
+    let restarts_s: [&[f64]; 3] = [&[70.0], &[450.0], &[70.0, 450.0]];
+    for (offset_s, restarts_s) in restarts_s.into_iter().flat_map(|own| [(86_400.0, own), (-86_400.0, own)]) {
         let scenario = build_short_scenario(9, 20, 60.0)
             .add_fault(FaultKind::Crash, 0..8, 40.0, 200.0)
-            .add_fault(FaultKind::ClockJump { offset_s }, 0..8, 100.0, 500.0)
-            .add_fault(FaultKind::Crash, [VALVE.0], restart_s, restart_s + 1.0);
+            .add_fault(FaultKind::ClockJump { offset_s }, 0..8, 100.0, 500.0);
+        let scenario = restarts_s.iter().fold(scenario, |scenario, time_s| {
+            scenario.add_fault(FaultKind::Crash, [VALVE.0], *time_s, time_s + 1.0)
+        });
         let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
         deliver_water(&mut simulation, VALVE, 20.0, Some(2.0));
         record_until(&mut simulation, &mut file.create_recorder(), 39.0);
@@ -467,21 +511,31 @@ fn outage_water_under_a_right_clock_keeps_its_cycle_although_the_mesh_returns_wi
             devices.unwrap().iter().map(|device| device.volumes.delivered).sum::<f64>()
         });
         let total = sum_volumes(&file).delivered;
-        assert_eq!((volumes, total), ([0.5, 0.25], 2.75), "offset_s = {offset_s}, restart_s = {restart_s}");
+        assert_eq!(
+            (volumes, total),
+            ([0.5, 0.25], 2.75),
+            "offset_s = {offset_s}, restarts_s = {restarts_s:?}"
+        );
     }
 }
 
 #[test]
-fn outage_water_under_a_clock_that_is_ahead_is_billed_in_its_true_cycle_after_a_restart() {
-    for offset_s in [360.0, 86_400.0] {
-        assert_eq!(bill_misdated_water(offset_s, true), REDATED_VOLUMES, "offset_s = {offset_s}");
+fn outage_water_under_a_clock_that_is_ahead_or_provably_behind_is_billed_in_its_true_cycle_after_a_restart() {
+    for offset_s in [65.0, 360.0, 86_400.0, -86_400.0] {
+        let volumes = bill_misdated_water(offset_s, Some(Restart::System));
+        assert_eq!(volumes, REDATED_VOLUMES, "offset_s = {offset_s}");
     }
+}
+
+#[test]
+fn outage_water_under_any_clock_is_billed_in_its_true_cycle_after_a_restart_of_only_the_agent() {
+    assert_eq!(bill_misdated_water(-70.0, Some(Restart::Agent)), REDATED_VOLUMES);
 }
 
 #[test]
 #[should_panic(expected = "the water is misdated")]
-fn known_issue_outage_water_under_a_clock_that_is_behind_stays_misdated_after_a_restart() {
-    assert_eq!(bill_misdated_water(-86_400.0, true), REDATED_VOLUMES, "the water is misdated");
+fn known_issue_outage_water_under_a_clock_that_is_slightly_behind_stays_misdated_after_a_reboot() {
+    assert_eq!(bill_misdated_water(-70.0, Some(Restart::System)), REDATED_VOLUMES, "the water is misdated");
 }
 
 #[test]
@@ -563,8 +617,9 @@ fn a_device_that_is_retired_while_it_is_cut_off_is_billed_once_a_former_neighbor
     assert_eq!(bill_retired_valve(&build_short_scenario(9, 10, 60.0), 0, 599.0), 1.5);
 }
 
-/// The valve delivers 1.5 and is cut off for good, before or after the reply to its report. It is then replaced.
-fn bill_replaced_valve(is_reply_first: bool) -> f64 {
+/// The valve delivers 1.5 and is cut off for good, before or after the reply to its report. It is then replaced. Returns the
+/// bill before and after a recorder has run at the former device.
+fn bill_replaced_valve(is_reply_first: bool) -> [f64; 2] {
     let scenario = build_short_scenario(9, 10, 60.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     record_interval(&mut simulation, &file, 0.0, 30.0);
@@ -581,18 +636,28 @@ fn bill_replaced_valve(is_reply_first: bool) -> f64 {
     simulation.plan_update(&scenario.deployment, &[VALVE.0.to_string()]).unwrap();
     simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
     record_interval(&mut simulation, &file, 480.0, 599.0);
-    sum_volumes(&file).delivered
+    let volume = sum_volumes(&file).delivered;
+    // Only in a small mesh is each device a replica of its own reports.
+    let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
+        if key.region == Some(PartKey::REPORT_INDEX_REGION) {
+            bytes.clear()
+        }
+    };
+    SimulatedAgent { simulation: &mut simulation, node: VALVE, corrupt_holders: vec![VALVE], alter_part }
+        .record_until(&mut file.create_recorder(), 605.0);
+    record_interval(&mut simulation, &file, 605.0, 606.0);
+    [volume, sum_volumes(&file).delivered]
 }
 
 #[test]
 fn a_device_that_is_replaced_at_the_reply_to_its_report_is_billed() {
-    assert_eq!(bill_replaced_valve(true), 1.5);
+    assert_eq!(bill_replaced_valve(true), [1.5; 2]);
 }
 
+/// No neighbor reads the frames of a replaced key, since a thief may hold it.
 #[test]
-#[should_panic(expected = "the report is not billed")]
-fn known_issue_a_device_that_is_replaced_before_it_reaches_a_neighbor_is_not_billed() {
-    assert_eq!(bill_replaced_valve(false), 1.5, "the report is not billed");
+fn a_device_that_is_replaced_before_it_reaches_a_neighbor_is_billed_by_a_recorder_at_its_agent() {
+    assert_eq!(bill_replaced_valve(false), [0.0, 1.5]);
 }
 
 /// Devices 7 and 8 are cut off together until 300 s, so each is the other's only replica. Both are retired meanwhile.

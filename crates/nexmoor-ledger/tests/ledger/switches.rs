@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
+use nexmoor_ledger::{CycleRow, RecorderEvent};
 use nexmoor_plan::KeyRole;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
@@ -79,11 +80,45 @@ fn a_round_that_a_rotation_of_the_operator_key_leaves_unfinished_is_recorded() {
     let previous = simulation.get_running_plan(NodeId(0));
     let plan = simulation.plan_key_rotation(&previous, KeyRole::Operator, Default::default()).unwrap();
     simulation.submit_plan(NodeId(0), &plan, Default::default()).unwrap().unwrap();
-    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 400.0);
+    let events = SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 400.0);
+    let find_time_s = |is_selected: &dyn Fn(&CycleRow) -> bool| {
+        events
+            .iter()
+            .find(|(_, event)| matches!(event, RecorderEvent::Recorded(row) if is_selected(row)))
+            .unwrap()
+            .0
+    };
+    let delay_s = find_time_s(&|row| row.cycle == simulation.get_first_cycle() + 2)
+        - find_time_s(&|row| row.manifest_version > 1);
+    assert!(delay_s < 30.0, "{events:?}");
+    assert!(events.iter().all(|(_, event)| !matches!(event, RecorderEvent::Delayed { .. })), "{events:?}");
     let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
     let row = rows.iter().find(|row| row.cycle == simulation.get_first_cycle() + 2);
     assert_eq!(row.map(|row| row.duration_s), Some(None), "{rows:?}");
     assert!(rows.last().unwrap().manifest_version > 1, "{rows:?}");
+}
+
+/// All devices restart in cycle 1 without their links, and get the epoch in cycle 3. No round confirms their boots before that.
+#[test]
+fn the_cycles_between_a_power_failure_and_an_epoch_are_known_to_have_no_result() {
+    let sides = (0..9).map(|node| vec![NodeId(node)]).collect();
+    let scenario = build_short_scenario(9, 10, 60.0)
+        .add_fault(FaultKind::Crash, 0..9, 100.0, 101.0)
+        .add_fault(FaultKind::Partition { sides, one_way: false }, [], 100.0, 270.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 99.0);
+    simulation.run_until(200.0);
+    let previous = simulation.get_running_plan(NodeId(0));
+    let plan = simulation.plan_key_rotation(&previous, KeyRole::Operator, Default::default()).unwrap();
+    for node in (0..9).map(NodeId) {
+        simulation.submit_manifest(node, plan.mesh.get_manifest().version).unwrap().unwrap();
+    }
+    simulation.run_until(300.0);
+    let events =
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 599.0);
+    assert!(events.iter().all(|(_, event)| !matches!(event, RecorderEvent::Delayed { .. })), "{events:?}");
+    let verification = file.verify_against(&simulation).unwrap();
+    assert!(verification.gaps.is_empty() && !verification.gaps_without_result.is_empty(), "{verification:?}");
 }
 
 /// The valve claims cycle 0, and the switch ends the round of cycle 2. The valve may fail in that cycle, after which nothing
