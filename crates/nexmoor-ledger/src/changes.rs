@@ -106,7 +106,7 @@ impl Ledger {
             }
             for stored in reports {
                 let mut matching_cycles = match stored.format1 {
-                    None => list_matching_cycles(&self.connection, &stored.report)?,
+                    None => list_matching_cycles(&self.connection, (&stored.device, &stored.report))?,
                     Some(_) => BTreeSet::new(),
                 };
                 for entry in &stored.report.entries {

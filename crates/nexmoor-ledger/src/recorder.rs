@@ -228,6 +228,13 @@ impl Recorder {
         })
     }
 
+    /// As [`Self::open`], for a file from which nobody bills. The replicas do not count its reports as fetched.
+    pub fn open_temporary(path: &Path) -> Result<Self, LedgerError> {
+        let mut recorder = Self::open(path)?;
+        recorder.reports.is_temporary = true;
+        Ok(recorder)
+    }
+
     /// Reads the agent's report, and its manifest if that has changed.
     fn follow_agent(
         &mut self,

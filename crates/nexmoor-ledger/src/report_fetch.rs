@@ -44,6 +44,8 @@ pub(crate) struct ReportRecorder {
     /// `None` until the ids of the file's recent reports have been read.
     fetch: Option<ReportFetch>,
     preview: Option<Preview>,
+    /// See [`Recorder::open_temporary`](crate::Recorder::open_temporary).
+    pub is_temporary: bool,
     history: HistoryFetch,
     /// What the file has been told last.
     progress: Option<FetchProgress>,
@@ -154,6 +156,7 @@ impl ReportRecorder {
             let Some(Ok(start_s)) = ledger.as_ref().map(Ledger::find_fetch_start) else { return Ok(()) };
             let Some(Ok(holders)) = ledger.as_ref().map(Ledger::read_lagging_holders) else { return Ok(()) };
             let mut fetch = ReportFetch::new(start_s.unwrap_or(now_s) - START_PERIOD_COUNT * period_s);
+            fetch.is_permanent = !self.is_temporary;
             fetch.restore_lagging_holders(holders);
             let ids = ledger.iter().flat_map(|ledger| ledger.list_format1_ids(first_cycle..u64::MAX));
             ids.flatten().for_each(|id| _ = fetch.mark_known(id));

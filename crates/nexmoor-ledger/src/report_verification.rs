@@ -114,7 +114,11 @@ fn verify_report(
     }
     let query = "SELECT 1 FROM delivery_ids WHERE device = ? AND short_id = ? AND report = ?";
     for short_id in list_short_ids(signed).into_iter().filter(|_| row.is_some()) {
-        if !ledger.connection.prepare_cached(query)?.exists((signed.device, short_id, number))? {
+        if !ledger.connection.prepare_cached(query)?.exists((
+            report.get_device_name(index),
+            short_id,
+            number,
+        ))? {
             return Err(LedgerError::Invalid("the table delivery_ids lacks it".into()));
         }
     }

@@ -152,6 +152,11 @@ impl VerifiedReport {
         Some(Self { manifest, schedule, signed: signed.clone(), id: signed.get_id(), reports })
     }
 
+    /// Returns the name of the device of the report with `index`.
+    pub fn get_device_name(&self, index: usize) -> &str {
+        self.manifest.mesh.get_manifest().devices[self.reports[index].0.to_index()].name.as_str()
+    }
+
     /// Returns the values of [`REPORT_COLUMNS`] for the report with `index`. `manifest_key` is the column `version` of
     /// its manifest.
     pub fn list_values(&self, index: usize, manifest_key: u64) -> [Value; 8] {
@@ -208,7 +213,7 @@ impl VerifiedReport {
             }
             if has_sequences {
                 insert_sequences(transaction, number, report)?;
-                insert_ids(transaction, number, report)?;
+                insert_ids(transaction, number, (self.get_device_name(index), report))?;
             }
         }
         if let Some(number) = last_number.filter(|_| has_sequences) {

@@ -182,7 +182,7 @@ impl Ledger {
             let mut billed = selected.clone();
             for (billed, stored) in billed.iter_mut().zip(reports) {
                 for entry in std::mem::take(&mut billed.entries) {
-                    billed.entries.extend((!self.is_repetition(&stored.report, &entry)?).then_some(entry));
+                    billed.entries.extend((!self.is_repetition(stored, &entry)?).then_some(entry));
                 }
             }
             let adjacent = adjacent_reports.get(&reports[0].report.device).into_iter().flatten();

@@ -8,7 +8,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use super::bundle::MAX_BATCH_COUNT;
-use super::replica::{INDEX_PAGE_LENGTH, IndexPage, PREVIEW_FLAG, TIME_CURSOR, encode_selection};
+use super::replica::{INDEX_PAGE_LENGTH, IndexPage, PERMANENT_FLAG, TIME_CURSOR, encode_selection};
 use super::{ReportId, SignedReport};
 use crate::archive::{PartStatus, RETENTION_TIME};
 use crate::crypto::decode_value;
@@ -82,9 +82,8 @@ impl Holder {
     /// Returns the start of the next page. The margin covers wrong clocks, and gives a new ledger the reports of the cycles
     /// that the sites still hold.
     fn get_cursor(&self, unix_s: f64, is_preview: bool) -> u64 {
-        let (margin_s, flag) =
-            if is_preview { (0.0, PREVIEW_FLAG) } else { (RETENTION_TIME.as_secs_f64(), 0) };
-        self.cursor.unwrap_or(TIME_CURSOR + (self.read_s.min(unix_s) - margin_s) as u64) | flag
+        let margin_s = if is_preview { 0.0 } else { RETENTION_TIME.as_secs_f64() };
+        self.cursor.unwrap_or(TIME_CURSOR + (self.read_s.min(unix_s) - margin_s) as u64)
     }
 
     fn handle_index(&mut self, unix_s: f64, page: Option<IndexPage>) {
@@ -110,6 +109,8 @@ pub struct ReportFetch {
     /// Whether no earlier recorder of this ledger has read the holders.
     is_first: bool,
     is_preview: bool,
+    /// Whether the caller keeps the reports for good, so that a holder need not hand over those that it has passed.
+    pub is_permanent: bool,
     known_ids: BTreeSet<ReportId>,
     /// `known_ids`, oldest first.
     known_order: VecDeque<ReportId>,
@@ -275,7 +276,8 @@ impl ReportFetch {
             return Ok(());
         }
         if matches!(holder.step, Step::ReadIndex) {
-            let cycle = holder.get_cursor(holder.request_s.unwrap_or_default(), self.is_preview);
+            let cycle = holder.get_cursor(holder.request_s.unwrap_or_default(), self.is_preview)
+                | if self.is_permanent { PERMANENT_FLAG } else { 0 };
             let key = PartKey { cycle, region: Some(PartKey::REPORT_INDEX_REGION) };
             decode_part(poll_part(key)?).into_iter().for_each(|page| holder.handle_index(unix_s, page));
             if let Step::ReadReports { page, .. } = &holder.step {

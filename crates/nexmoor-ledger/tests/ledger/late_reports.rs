@@ -115,6 +115,31 @@ fn a_report_that_is_repeated_on_an_empty_disk_with_a_wrong_age_is_billed_once() 
     }
 }
 
+/// The replacement has the valve's name and another key. It gets the repetition with a right age, or with a wrong one.
+#[test]
+fn a_report_that_is_repeated_to_the_replacement_of_its_device_is_billed_once() {
+    for (has_claim, age_s) in [(true, 280), (true, 0), (false, 280)] {
+        let scenario =
+            build_short_scenario(9, 8, 60.0).add_fault(FaultKind::Crash, [VALVE.0], 70.0, Fault::NEVER_S);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        simulation.run_until(20.0);
+        if has_claim {
+            simulation.claim_cycle(VALVE, "claim").unwrap().unwrap();
+        }
+        simulation.report_delivery(VALVE, "claim", 1.5, NOW).unwrap().unwrap();
+        simulation.run_until(70.0);
+        simulation.plan_update(&scenario.deployment, &[VALVE.0.to_string()]).unwrap();
+        simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+        simulation.run_until(300.0);
+        let (replacement, time) = (NodeId(9), DeliveryTime::Age(Duration::from_secs(age_s)));
+        for (claim_id, volume) in [("claim", 1.5), ("other", 0.25)] {
+            simulation.report_delivery(replacement, claim_id, volume, time).unwrap().unwrap();
+        }
+        record_interval(&mut simulation, &file, 300.0, 419.0);
+        assert_eq!(sum_volumes(&file).delivered, 1.75, "has_claim = {has_claim}, age_s = {age_s}");
+    }
+}
+
 /// The two ids share the bytes that the entry of a grant's delivery keeps.
 #[test]
 fn outage_water_with_the_volume_and_the_short_id_of_an_earlier_grant_on_its_own_disk_is_billed() {
