@@ -640,7 +640,7 @@ impl Recorder {
         (self
             .health
             .get_or_insert_with(|| HealthRecorder::new(&self.writer, &manifest.mesh, self.first_cycle)))
-        .poll_health(source, &report, &self.writer)?;
+        .poll_health(source, &report, &self.writer, self.reports.is_fetching_histories())?;
         Ok(self.events.pop_front())
     }
 }

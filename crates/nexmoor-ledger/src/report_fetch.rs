@@ -104,6 +104,11 @@ impl ReportRecorder {
         (self.fetch, self.preview, self.progress, self.history) = Default::default();
     }
 
+    /// Returns whether a long backlog is being fetched from the devices.
+    pub fn is_fetching_histories(&self) -> bool {
+        self.preview.as_ref().is_some_and(|preview| !preview.is_history_read)
+    }
+
     /// Returns whether some replica is being read.
     pub fn is_fetching(&self) -> bool {
         self.preview.is_some() || self.fetch.as_ref().is_some_and(ReportFetch::is_active)

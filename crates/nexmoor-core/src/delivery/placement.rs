@@ -23,9 +23,9 @@ pub(super) fn has_batches(mesh: &Mesh) -> bool {
 }
 
 /// Returns for how many cycles a device may hold back an entry. Without batches, one signature covers the entries of so
-/// many cycles that a recorder fetches them in a third of its time.
+/// many cycles that a recorder fetches them in a sixth of its time.
 pub fn count_holdback_cycles(mesh: &Mesh) -> u32 {
-    let cycle_count = libm::ceil(estimate_fetch_time(mesh).div_duration_f64(mesh.get_policy().period / 3));
+    let cycle_count = libm::ceil(estimate_fetch_time(mesh).div_duration_f64(mesh.get_policy().period / 6));
     if has_batches(mesh) || cycle_count <= 1.0 { 0 } else { (cycle_count as u32).min(MAX_HOLDBACK_COUNT) }
 }
 

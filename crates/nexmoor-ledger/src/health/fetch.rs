@@ -313,12 +313,13 @@ impl HealthRecorder {
         self.unsaved_paths.drain(..self.unsaved_paths.len().saturating_sub(MAX_UNSAVED_COUNT));
     }
 
-    /// Polls each pending request once, and writes what has arrived.
+    /// Polls each pending request once, and writes what has arrived. While `is_radio_busy`, it reads only the holders' changes.
     pub fn poll_health(
         &mut self,
         source: &mut impl ArchiveSource,
         archive: &ArchiveReport,
         writer: &LedgerWriter,
+        is_radio_busy: bool,
     ) -> Result<(), LedgerError> {
         let policy = self.fleet.mesh.get_policy();
         let (cycle, elapsed) =
@@ -328,6 +329,9 @@ impl HealthRecorder {
         let is_traceable = archive.finished_cycle == cycle && elapsed >= period.mul_f64(TRACE_START_FRACTION);
         self.write_changes(writer, (cycle, archive.mesh_unix_s));
         self.poll_holders(source, archive)?;
+        if is_radio_busy {
+            return Ok(());
+        }
         // The devices sample their links after the round.
         if elapsed >= period / 2 {
             self.poll_devices(source, archive, cycle)?;

@@ -130,7 +130,7 @@ fn in_a_large_mesh_without_bls_keys_each_device_signs_the_deliveries_of_several_
     record_until(&mut simulation, &mut recorder, 419.0);
     let reports = list_signed_reports(&file);
     assert!(reports.iter().all(|signed| matches!(signed, SignedReport::Device(..))));
-    assert!(reports.len() <= 7 * FLEET_SIZE, "{} reports", reports.len());
+    assert!(reports.len() <= 5 * FLEET_SIZE, "{} reports", reports.len());
     assert_eq!(find_missing_reports(&file), MissingReports::default());
     assert!((sum_volumes(&file).delivered - total).abs() < 1e-9, "{:?} of {total}", sum_volumes(&file));
 }
