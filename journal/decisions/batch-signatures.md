@@ -15,7 +15,7 @@
 
 A collector can still omit a row. The ledger sees that as a gap or as an overdue report, and the recorder asks the device.
 
-A mesh without BLS keys keeps the site's certificate, and its weakness. Sending it signed reports instead would make its recorder fall behind for good in plain use, which is worse. The planner issues BLS keys to every mesh of 100 or more devices on a radio of up to 500 kbit/s, unless `aggregate_signatures` is false.
+A mesh without BLS keys first kept the site's certificate, and its weakness, since a signed report in each cycle would make its recorder fall behind for good. Its devices now [sign several cycles at once](../bugs/ledger/small_mesh_accepts_site_batch.md#no-site-certifies-a-batch-anymore). The planner issues BLS keys to every mesh of 100 or more devices on a radio of up to 500 kbit/s, unless `aggregate_signatures` is false.
 
 ## Results
 

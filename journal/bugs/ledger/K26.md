@@ -14,11 +14,25 @@ Rewriting the entry was rejected. A replica on the cut-off side may already hold
 
 ## After a restart
 
-No clock measures the time across a restart, and the wall clock may have been set during it. Moving all unconfirmed water by the new boot's error would spoil right dates, so the rule needs a proof.
-If an earlier boot has dated water to after the true start of this one, its clock was wrong. Its water then moves by this boot's error, unless that puts it before the last confirmed cycle on the disk. This needs no further stored field.
+The first fix kept the monotonic times in memory. A second one moved an earlier boot's water only if that was dated to after the restart, on the belief that no clock measures the time across a restart.
+That belief was wrong: the system's monotonic clock spans a restart of the agent, and the agent already read it for the ages of inputs. And a date that was raised to the last confirmed cycle had lost the clock's reading.
 
-`outage_water_under_a_clock_that_is_ahead_is_billed_in_its_true_cycle_after_a_restart` was the known issue's test, and has a second offset now.
+The stored state now lists each unconfirmed delivery with both readings.
 
-## What remains
+| the restart | rule |
+| --- | --- |
+| of the agent | The monotonic clock gives the true time, whatever the device's clock did. |
+| of the system, and the clock is ahead | The water moves by the present error. A power failure makes no clock gain time. |
+| of the system, and the clock was before the last confirmed cycle | The same, since it was provably behind. |
 
-A wrong date that is possible stays, as does one whose clock was set during the restart: `known_issue_outage_water_under_a_clock_that_is_behind_stays_misdated_after_a_restart`.
+No water moves to before the last confirmed cycle, or to after the restart.
+
+Tests: `outage_water_under_any_clock_is_billed_in_its_true_cycle_after_a_restart_of_only_the_agent` and `outage_water_under_a_clock_that_is_ahead_or_provably_behind_is_billed_in_its_true_cycle_after_a_restart`. Both failed before.
+
+**Cost.** About 65 bytes of the stored state for each unconfirmed or moved delivery, for at most 2,016 of them. A moved one stays for 14 days.
+
+## What no rule can date
+
+The system reboots, and the clock is then behind by an hour, but after the last confirmed cycle. Either it was behind during the delivery too, or it was right and stood still for an hour without power, as a saved clock does.
+The disk and all later readings are equal in both histories, whose true dates differ by that hour. The second is the common one, so the date stays: `known_issue_outage_water_under_a_clock_that_is_slightly_behind_stays_misdated_after_a_reboot`.
+The same holds for a wrong clock that is set during the reboot.

@@ -12,7 +12,7 @@ No report is special any more, since the device's history has replaced the total
 
 ## Test
 
-`a_full_replica_drops_its_oldest_reports_whatever_their_boots` in `delivery/tests.rs`.
+`a_full_replica_drops_its_oldest_reports_whatever_their_boots` in `delivery/tests.rs` fills a replica with 4,000 boots. `the_reports_of_many_boots_and_those_after_them_are_billed_in_their_cycles` follows the script's steps with accepted reports, from the agent to the export.
 The script fills the replicas with reports under unknown ids and without `age_s`, which are [now refused](../valve/K30.md), so it ends in its set-up. With `age_s = 0` in that one call, 0 of 450 deliveries were wrong, with and without its trigger.
 
 ## Cost

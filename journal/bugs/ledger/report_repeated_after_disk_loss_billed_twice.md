@@ -28,3 +28,23 @@ By count, a delivery in a bundle grows from 3.4 to 6.4 bytes, and one in a batch
 ## Tests
 
 `a_claims_report_that_is_repeated_as_outage_water_on_an_empty_disk_is_billed_once`, `outage_water_with_the_volume_of_a_claims_report_and_another_id_is_billed_too`, `a_report_that_arrives_after_its_repetition_lists_the_repetitions_cycle_as_changed`.
+
+## A wrong age, and a replaced device
+
+The rule above missed a repetition whose `age_s` was wrong by over a cycle. A model tester also repeated a report to a device that `plan --replace` had given a new key (`report_repeated_to_replacement_billed_twice`). The ledger compared only the reports of one key, and added the replacement's water by name.
+
+The table `delivery_ids` now finds the reports under a device's name by their short ids. Outage water is a repetition if, within 35 days, its volume and its whole id are those of earlier outage water, or its volume and its short id are those of a grant's delivery on a lost disk.
+
+The lost disk is the point. Without that condition, a valve with fixed portions would compare each outage report with 10,000 grants, and lose one in 1,700. A disk counts as lost if the keys differ, or if one report spans the sequence numbers of another and lacks its entry, which covers a restored disk too. Only the 32 reports before such a break count.
+
+| rejected | reason |
+| --- | --- |
+| A window of one day, without that condition | A fleet of 4,000 such valves would lose about 20 portions in an outage of a day. |
+| Walk the chain of sequence numbers from one report to the other. | A wrong age gives the repetition a number that the lost disk has used too, so the walk can end at the wrong report. |
+| Keep whole ids only in the standby copies. | A neighbor would have to keep them after the replicas' acknowledgment, and hand over 4,000 whenever the fleet stops. |
+
+Tests: `a_report_that_is_repeated_on_an_empty_disk_with_a_wrong_age_is_billed_once`, `a_report_that_is_repeated_to_the_replacement_of_its_device_is_billed_once`, and for the condition `outage_water_with_the_volume_and_the_short_id_of_an_earlier_grant_on_its_own_disk_is_billed`.
+
+**Cost.** One more row in the ledger for each delivery, of about 20 bytes.
+
+**What remains.** A claim's report that is repeated after its device has granted 32 further claims, with a wrong age. Three bytes cannot tell that from a coincidence. It is also billed twice with a right age, if the disk is lost and the ledger has the first report only from a [long history](../../decisions/catch-up.md#a-long-backlog-comes-from-the-devices).

@@ -28,6 +28,12 @@ A device whose deliveries get no acknowledgment for two periods sends them to a 
 A cut-off valve with an unreplicated delivery sends up to 1 kB in a period, outside the binding round. A device without deliveries sends nothing.
 A retired key can still add to its own device's bill while a neighbor keeps that manifest. `plan --replace` ends that for a stolen key.
 
-## What remains
+## A device that reaches no neighbor, or is replaced
 
-A device that reaches no remaining neighbor, as within a retired farm, is not billed. Nor are the unsent reports of a replaced device, or those that an earlier release has recorded.
+Frames cannot serve these. The first has no path, and a replaced key may be a thief's, who could date any volume to before the replacement. So a person has to vouch for the disk.
+
+A recorder at such a device's own agent now reads its history, if the ledger's latest manifest lacks its key. That needs no radio and no new command. It already worked by accident in a mesh so small that each device is a replica of its own reports.
+
+Test: `a_device_that_is_replaced_before_it_reaches_a_neighbor_is_billed_by_a_recorder_at_its_agent`.
+
+`export` does not ask for it, since most retired devices are dead and have nothing to send. Entries that an earlier release has recorded are not in the history.

@@ -18,6 +18,11 @@ Letting every date follow the mesh time was rejected. Any later episode of wrong
 
 `outage_water_under_a_right_clock_keeps_its_cycle_although_the_mesh_returns_with_wrong_clocks` covers both rules.
 
-## What remains
+## After a further restart
 
-A device that boots within the outage cannot tell whose clock is wrong. If it restarts again while the mesh time is wrong, its water stays moved.
+A device that booted within the outage and restarted again under the wrong mesh time forgot that it had moved the water. The [stored state](K26.md#after-a-restart) now keeps that. After a reboot, the moved date is tied to the mesh time of the first binding round, so the opposite step restores it.
+The test has that case, which failed before.
+
+Tying it to the device's own clock was rejected. If that clock was the wrong one and has been set since, it would confirm the wrong original date.
+
+If the system reboots and the mesh time steps forward before the device has a round again, nothing shows the step, and the water stays moved. A backward step shows as a date in the future.
