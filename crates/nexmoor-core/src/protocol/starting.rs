@@ -17,6 +17,9 @@ use crate::transport::Audience;
 use crate::wire::{Message, RequestBody};
 use crate::{AgentConfig, Instant, LogId, Round};
 
+/// The boots whose nonces a disk keeps. The polls that follow a start can reach a further boot before that start does.
+const MAX_NONCE_COUNT: usize = 4;
+
 #[derive(Clone, Copy, Default)]
 struct LinkState {
     is_connected: bool,
@@ -25,12 +28,12 @@ struct LinkState {
 }
 
 pub(crate) struct Starting {
-    /// It is never stored, so no copy of the disk can repeat it.
+    /// It is stored only when this boot answers a poll, so no earlier copy of the disk holds it.
     nonce: u64,
     /// By the index of the neighbor.
     links: Vec<LinkState>,
     poll: Option<DiskPoll>,
-    /// The revision of the store that first had the latest start.
+    /// The revision of the store that first had the nonce and the latest start.
     start_revision: u64,
 }
 
@@ -62,6 +65,17 @@ impl Starting {
 
     pub fn get_conflicting_log_id(&self, index: usize) -> Option<LogId> {
         self.links[index].conflicting_log_id
+    }
+
+    /// Stores this boot's nonce if a start can admit the disk by it, so that a restart before that start's arrival keeps it.
+    fn store_nonce(&mut self, runtime: &mut Runtime) {
+        let member = runtime.get_member_state();
+        if member.get_complete_from().is_none() && !member.start_nonces.contains(&self.nonce) {
+            let nonces = &mut runtime.store.modify_state().member.start_nonces;
+            nonces.drain(..nonces.len().saturating_sub(MAX_NONCE_COUNT - 1));
+            nonces.push(self.nonce);
+            self.start_revision = runtime.store.request_durability();
+        }
     }
 
     pub fn describe_disk(&self, runtime: &Runtime) -> DiskReport {
@@ -96,7 +110,9 @@ impl Starting {
             let state = runtime.store.modify_state();
             state.device.log_identity = LogIdentity::Started(start.clone());
             if state.member.get_complete_from().is_none() {
-                state.member.admitted_round = start.list.find_admitted_round(&mesh, self.nonce);
+                let mut nonces = state.member.start_nonces.iter().chain([&self.nonce]);
+                state.member.admitted_round =
+                    nonces.find_map(|nonce| start.list.find_admitted_round(&mesh, *nonce));
             }
             self.start_revision = runtime.store.request_durability();
             runtime.environment.request_pass();
@@ -160,12 +176,13 @@ impl Starting {
         body: &RequestBody,
     ) -> Option<Verdict> {
         match body {
-            // The operator takes a member without a nonce for admitted.
-            RequestBody::ReadDisk if runtime.store.get_durable_revision() < self.start_revision => {
-                runtime.store.request_durability();
-                return Some(Verdict::Deferred);
-            }
             RequestBody::ReadDisk => {
+                self.store_nonce(runtime);
+                // The operator lists the nonce, and takes a member without one for admitted.
+                if runtime.store.get_durable_revision() < self.start_revision {
+                    runtime.store.request_durability();
+                    return Some(Verdict::Deferred);
+                }
                 let reply = runtime
                     .sign_request(header.statement, RequestBody::DiskReport(self.describe_disk(runtime)));
                 runtime.send_reply(header.author, &reply);

@@ -114,6 +114,7 @@ fn convert_member(member: Member) -> MemberState {
         earlier_logs: member.earlier_logs.into_iter().map(convert_log).collect(),
         chain: member.chain,
         admitted_round: member.admitted_round,
+        start_nonces: Vec::new(),
         complete_from: member.complete_from,
         earlier_ballot: member.earlier_ballot,
         council_keys: member.council_keys,

@@ -55,8 +55,7 @@ fn a_late_device_replaces_a_listed_one_that_fails_before_the_first_round() {
 }
 
 #[test]
-#[should_panic(expected = "no round has run")]
-fn known_issue_members_that_restart_during_the_start_never_vote() {
+fn members_that_restart_during_the_start_vote() {
     let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
     let mut simulation =
         Simulation::with_options(&create_ring(5).add_readings(0, |_| vec![1.0]), options).unwrap();
@@ -65,6 +64,26 @@ fn known_issue_members_that_restart_during_the_start_never_vote() {
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(3), NodeId(4)], 1.0);
     simulation.run_for(4.0 * SETTLE_S);
     assert!(!simulation.get_status(NodeId(1)).unwrap().is_catching_up, "no round has run");
+}
+
+/// A poll without a start has stored the nonces of devices 0 and 1, whose disks are copied then. The start lists their next boots,
+/// so the copies count as empty disks, and leave device 2 without a quorum.
+#[test]
+fn a_disk_copy_from_a_boot_that_the_start_does_not_list_does_not_vote() {
+    let scenario = create_scenario(3, [(0, 1), (0, 2), (1, 2)])
+        .add_readings(0, |_| vec![1.0])
+        .add_fault(FaultKind::Crash, 0..2, 21.0, 22.0)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 20.0 }, 0..2, 100.0, 101.0);
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+    simulation.run_until(2.0);
+    simulation.update_agent(NodeId(0), nexmoor_core::Agent::start_disk_poll).unwrap();
+    simulation.run_until(25.0);
+    simulation.start_mesh(NodeId(2)).unwrap();
+    simulation.run_for(SETTLE_S);
+    acknowledge_input(&mut simulation, NodeId(2), 2.0);
+    simulation.run_until(102.0);
+    assert!(!settles_new_input(&mut simulation, NodeId(2)));
 }
 
 /// Devices 4 and 5 are late. They decide a round with 0, 1 and 2, lose their disks, and then meet 3, which has missed that
