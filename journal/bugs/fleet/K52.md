@@ -17,5 +17,6 @@
 **Open.** A mesh with no five further devices has no reserve. The loss of three of the four sites, of both roots or of six council members still stalls the switch.
 If the only device with a new manifest fails, [nobody has its content](../rounds/K-D11.md), and the operator submits it again.
 
-**A race that this work met.** When six council members lose their disks during a change that keeps state, each switches at once only if it gets the manifest before it rejoins the log. Three more bytes in the manifest changed that for three of seven devices, so the others kept waiting.
-Both outcomes need an epoch, which keeps the state. `an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state` now accepts either.
+**A race that this work met.** When six council members lost their disks during a change that keeps state, each switched at once only if it got the manifest before it rejoined the log. Three more bytes in the manifest changed that for three of seven devices, so the mesh kept waiting for a save that no quorum could decide.
+Such a member now floods a departure if no round has confirmed its disk by the time of the switch. It stays under the old manifest, since it may be the only relay of a log that can still save the state, and switches with the others once the council has no quorum left.
+The next log still needs an epoch, since six disks are lost. `an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state` had accepted either outcome, and asserts the switch again.

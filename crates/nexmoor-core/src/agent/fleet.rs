@@ -327,7 +327,19 @@ impl Agent {
         let may_be_awaited = manifest.workflow.has_state()
             && !manifest.starts_epoch()
             && councils.any(|(_, other)| *other == key);
-        self.distribution.share_departures(may_be_awaited.then_some(key));
+        let departed_version = self.find_abstention_version().or(may_be_awaited.then_some(manifest.version));
+        self.distribution.share_departures(departed_version.map(|version| (key, version)));
+    }
+
+    /// Returns the version of the manifest whose switch waits for a save on which this council member cannot vote, since no round
+    /// has confirmed its disk by the time of that switch. It keeps waiting and relaying while the other members are a quorum.
+    fn find_abstention_version(&self) -> Option<u32> {
+        let (runtime, status) = (&self.protocol.runtime, self.get_update_status()?);
+        (self.distribution.get_state_handover().is_some()
+            && status.activation_time? <= runtime.environment.now
+            && runtime.get_member_state().get_complete_from().is_none()
+            && runtime.get_configuration().council.contains(self.get_node()))
+        .then_some(status.version)
     }
 
     /// Returns whether the accepted manifest should take effect.

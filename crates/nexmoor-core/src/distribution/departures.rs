@@ -1,4 +1,4 @@
-//! Tells the devices that wait for a save which council members have switched without it.
+//! Tells the devices that wait for a save which council members have switched without it, or cannot vote on it.
 //!
 //! Once those leave the council no quorum, its log saves nothing more, and the next log needs the waiting devices. No message
 //! is sent in a switch that has waited. No safety property rests on it, since a log migration replays an unsaved round.

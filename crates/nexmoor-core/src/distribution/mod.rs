@@ -299,9 +299,8 @@ impl Distribution {
         version
     }
 
-    /// Floods the known departures, with that of this device if it has a `departed_key`.
-    pub fn share_departures(&mut self, departed_key: Option<KeyPrefix>) {
-        let own = departed_key.map(|key| (key, self.running.get_header().version));
+    /// Floods the known departures, with any `own` one: this device's key, and the version for which it leaves the earlier councils.
+    pub fn share_departures(&mut self, own: Option<(KeyPrefix, u32)>) {
         self.departures.insert_members(own, self.saved_state_version);
         if let Some(members) = self.departures.poll_members() {
             self.outbox.extend(

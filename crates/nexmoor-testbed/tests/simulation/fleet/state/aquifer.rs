@@ -261,8 +261,7 @@ fn a_manifest_that_is_submitted_during_an_outage_does_not_lose_the_state() {
 
 #[test]
 fn an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state() {
-    // Six council members fail. One with an empty disk switches at once unless it rejoins the log before it has the manifest,
-    // so the others may have switched too. The next log lacks those members either way.
+    // Six council members fail. With empty disks they cannot vote, which ends the wait too, and the next log lacks them.
     for (kind, duration_s, are_lost) in
         [(FaultKind::WipeDisk, 1.0, false), (FaultKind::Crash, 5.0 * PERIOD_S, true)]
     {
@@ -273,7 +272,7 @@ fn an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state() {
         }
         (0..7).for_each(|device| add_fault(&mut run.simulation, kind.clone(), device, duration_s));
         run.run_until(5, 0.0);
-        assert!(!are_lost || run.simulation.get_manifest_version(NodeId(20)) == 1);
+        assert_eq!(run.simulation.get_manifest_version(NodeId(20)), if are_lost { 1 } else { 2 });
         assert!(!run.bound_cycles.contains(&4), "the rounds go on without an epoch");
         let lost = (0..7).filter(|_| are_lost).map(|device| device.to_string()).collect();
         let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost });
