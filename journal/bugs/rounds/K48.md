@@ -13,11 +13,10 @@
 
 ## Related limits
 
-None of these was fixed. Each now has a test that is expected to fail.
+Each of these has a test that is expected to fail. [A further entry](K49_K53_K60.md) weighs the fixes. Members with full disks [are now replaced](K58.md) without replicas too.
 
 | case | why it stays | test |
 | --- | --- | --- |
 | Six council members die before one is replaced. | The others cannot tell that from a partition in which those six and five corrupt members decide. | `known_issue_six_council_members_die_before_one_is_replaced` |
 | The only holder of a decided table withholds it in a fleet change. | An honest holder that is cut off looks the same, and has the only copy of acknowledged inputs. | `known_issue_a_switch_waits_for_the_only_holder_of_a_decided_table` |
-| Members with full disks stay, with `input_replicas = 0`. | Only absence unseats a member, and no such round settles with an absent device. It needs a certified state between present and absent, which was not tried. | `known_issue_council_members_with_full_disks_are_not_replaced_without_replicas` |
 | A corrupt leading proposer splits the votes on an iteration. | A member signs once. A second attempt needs views and locks as for a decision, which was not tried. | `known_issue_a_corrupt_leading_proposer_splits_the_votes_on_an_iteration` |

@@ -48,15 +48,17 @@ fn has_write_failed(runtime: &Runtime) -> bool {
 impl DiskMonitor {
     /// Returns whether this device answers no probe, so that it does not return to a planned seat that it cannot serve.
     pub fn ignores_probes(runtime: &Runtime) -> bool {
-        has_write_failed(runtime)
-            && runtime.environment.mesh.get_policy().input_replicas > 0
-            && runtime.environment.mesh.can_replace_members()
+        has_write_failed(runtime) && runtime.environment.mesh.can_replace_members()
     }
 
     /// Returns whether this device answers no poll either. A round then lists it as absent and counts its input,
     /// its seats go to other devices, and it gets none until it can write again. That ends while the mesh cannot spare it.
+    /// Without replicas, every round needs its answer, and it loses its seats by the probes alone.
     pub fn is_withdrawn(&self, runtime: &Runtime) -> bool {
-        self.has_failed_as_member && !self.is_needed && Self::ignores_probes(runtime)
+        self.has_failed_as_member
+            && !self.is_needed
+            && runtime.environment.mesh.get_policy().input_replicas > 0
+            && Self::ignores_probes(runtime)
     }
 
     /// Tells `author`, which repeats a request, of the fault. It may have missed the statement or have restarted.

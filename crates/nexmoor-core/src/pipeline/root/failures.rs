@@ -410,7 +410,13 @@ impl EvictionMonitor {
         let stalled = BTreeSet::from_iter(
             regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members()),
         );
-        let unheard = members.copied().filter(is_silent).chain(stalled.iter().copied()).collect();
+        // Without replicas, a member that cannot write stays present.
+        let is_faulty = |node: &NodeId| {
+            mesh.get_policy().input_replicas == 0
+                && runtime.transport.forwarder.detector.disk_faults.has_fault(*node)
+        };
+        let unheard = members.copied().filter(|node| is_silent(node) || is_faulty(node));
+        let unheard = unheard.chain(stalled.iter().copied()).collect();
         let members = self.select_probed_members(runtime, unheard);
         // No round lists a suspended member as absent, so only a probe shows whether it can still vote.
         let is_suspended = |node: &NodeId| {

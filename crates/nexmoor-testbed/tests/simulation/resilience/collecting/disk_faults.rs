@@ -77,10 +77,9 @@ fn council_members_whose_disks_fill_one_after_another_are_replaced() {
     fill_council_disks(create_dense_ring(NODE_COUNT));
 }
 
-/// A member is replaced once it is absent, and without replicas no round settles while a device is absent.
+/// Without replicas no round settles while a device is absent, so the members stay present.
 #[test]
-#[should_panic(expected = "the full disks stop the binding rounds")]
-fn known_issue_council_members_with_full_disks_are_not_replaced_without_replicas() {
+fn council_members_with_full_disks_are_replaced_without_replicas() {
     let mut scenario = create_dense_ring(NODE_COUNT);
     scenario.deployment.workflow.policy.input_replicas = 0;
     fill_council_disks(scenario);
