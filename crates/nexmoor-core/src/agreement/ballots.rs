@@ -93,6 +93,7 @@ pub(crate) fn poll_decision(
     view_time: Instant,
 ) -> Option<Certified<Ballot>> {
     let configuration = &runtime.get_configuration();
+    let is_rival = runtime.select_leader(&configuration.list_proposers()) != Some(runtime.environment.node);
     loop {
         if let Some(Justification::Locked(lock)) = proposer.get_candidate()
             && is_lock_expired(runtime, &lock)
@@ -100,7 +101,8 @@ pub(crate) fn poll_decision(
         {
             runtime.environment.request_pass();
         }
-        let context = Context { configuration, has_turn, view_time, timeout_count: count_timeouts(runtime) };
+        let context =
+            Context { configuration, has_turn, view_time, is_rival, timeout_count: count_timeouts(runtime) };
         let (ballot, request) = proposer.poll_ballot(&mut runtime.environment, &context)?;
         let mut threshold = order_voters(runtime);
         // The signers of the lock have just answered, and hold the proposal.

@@ -196,9 +196,8 @@ fn a_repaired_sender_of_invalid_messages_is_readmitted_if_the_council_needs_it()
     assert_readmission_for_council(1);
 }
 
-/// The second proposer has begun its turn when the council can vote again, and the two interrupt each other's views.
+/// The second proposer has begun its turn when the council can vote again, and both have a view open.
 #[test]
-#[should_panic(expected = "the totals are")]
-fn known_issue_two_proposers_delay_the_round_after_a_stall() {
+fn two_proposers_do_not_interrupt_each_other_after_a_stall() {
     (2..=16).for_each(assert_readmission_for_council);
 }
