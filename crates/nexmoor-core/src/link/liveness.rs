@@ -14,6 +14,8 @@ const STALL_ALLOWANCE: Duration = Duration::from_millis(750);
 /// The range of the random part of a probe interval on a quiet radio, and its relative growth at a load of 1.
 const PROBE_PAUSE_RANGE: Duration = Duration::from_millis(100);
 const PROBE_PAUSE_PER_LOAD: f32 = 20.0;
+/// The timeouts that a [`MuteTest`] needs for its verdict. A pause of this process explains one.
+const MIN_TEST_TIMEOUT_COUNT: u32 = 2;
 const MIN_OUTAGE_TIME: Duration = Duration::from_secs(30);
 const MAX_HANDSHAKE_BACKOFF: Duration = Duration::from_secs(1);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -23,6 +25,15 @@ const MAX_PROBE_INTERVALS: [(Duration, Duration); 3] = [
     (Duration::from_secs(60), Duration::from_secs(5)),
     (Duration::from_secs(600), Duration::from_secs(8)),
 ];
+
+/// A test that both ends of a link start at the same time, so that a live peer sends frames of its own. Congestion spaces the
+/// probes seconds apart, and the verdict of this test does not wait for them.
+pub(super) struct MuteTest {
+    /// The earliest time of the verdict, until that has passed.
+    pub deadline: Option<Instant>,
+    /// The retransmission timeouts since its start.
+    pub timeout_count: u32,
+}
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -36,6 +47,8 @@ pub(super) struct Liveness {
     pub mute_probe_count: u32,
     /// Whether [`LinkEvent::Stalled`](super::LinkEvent::Stalled) has been reported since that frame.
     pub is_stalled: bool,
+    /// The running test of the peer, until any frame arrives from it.
+    pub test: Option<MuteTest>,
     /// Whether another neighbor of the peer has got no answer either.
     pub is_suspected: bool,
     /// Whether data waits until a probe is answered.
@@ -107,6 +120,18 @@ impl Liveness {
             self.probe_time =
                 self.probe_time.map(|time| time.min(now.max(self.last_probe_time + min_interval)));
         }
+    }
+
+    /// Advances the test, in which a frame `has_timed_out` now. Returns whether the peer just became unresponsive.
+    pub fn poll_test(&mut self, now: Instant, has_timed_out: bool) -> bool {
+        let Some(test) = &mut self.test else { return false };
+        test.timeout_count += u32::from(has_timed_out);
+        test.deadline.take_if(|time| *time <= now);
+        if test.deadline.is_some() || test.timeout_count < MIN_TEST_TIMEOUT_COUNT {
+            return false;
+        }
+        self.test = None;
+        self.expire_probe(0, true)
     }
 
     /// Handles the expiry of `probe_time`. Returns whether the peer just became unresponsive.

@@ -243,6 +243,14 @@ impl Links {
         }
     }
 
+    /// Makes `peer` unresponsive from `deadline` on, if it has sent no frame at all while two of this end have timed out. It is for
+    /// a time at which a live peer sends frames of its own, and has no effect unless the MAC's retries hide the loss.
+    pub fn start_test(&mut self, peer: usize, deadline: Instant) {
+        if let Some(peer) = self.peers.get_mut(peer).filter(|_| self.pacer.has_reliable_mac()) {
+            peer.start_test(deadline);
+        }
+    }
+
     /// Sets the shortest time between two probes of `peer` while it is unresponsive. A frame from it still brings the next forward.
     pub fn set_min_probe_interval(&mut self, peer: usize, interval: Duration) {
         if let Some(peer) = self.peers.get_mut(peer) {

@@ -214,3 +214,27 @@ fn under_mac_retries_a_mute_peer_stalls_first_and_fails_sooner_if_it_is_suspecte
     });
     assert!(verdict_times[1] < verdict_times[0], "{verdict_times:?}");
 }
+
+#[test]
+fn a_test_fails_a_mute_peer_at_its_deadline_despite_congestion_and_spares_one_that_sends() {
+    let (radio, timeout) =
+        (crate::manifest::Radio { mac_retry_count: 7, ..HEADLINE_RADIO }, Duration::from_secs(2));
+    for (is_tested, is_mute) in [(false, true), (true, true), (true, false)] {
+        let mut network = Network::connect_nodes(radio, 0, &[(0, 1, 0.0)]);
+        (network.nodes[0].losses[0], network.nodes[1].losses[0]) = (1.0, f64::from(is_mute));
+        network.nodes[0].links.set_congested(true);
+        if is_tested {
+            let deadline = network.now + timeout;
+            network.nodes[0].links.start_test(0, deadline);
+        }
+        (0..2).for_each(|node| network.send_message(node, 0, 0, Critical, &[1; 20]));
+        network.run_for(timeout * 9 / 10);
+        assert!(network.nodes[0].links.is_responsive(0));
+        network.run_for(timeout / 5);
+        assert_eq!(
+            network.nodes[0].links.is_responsive(0),
+            !(is_tested && is_mute),
+            "{is_tested}, {is_mute}"
+        );
+    }
+}
