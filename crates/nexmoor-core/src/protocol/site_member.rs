@@ -1,7 +1,9 @@
 //! A device's part in the sites of one region: dispatches the region's items to the modules that own them.
 
+use crate::crypto::Digest;
 use crate::log::{Batches, RegionLeader, Summarizer};
 use crate::pipeline::{Computations, RegionStages, handle_reduce, handle_release};
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -9,7 +11,7 @@ use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::state_sync::TableSync;
 use crate::transport::Arrival;
 use crate::wire::{ConfirmationStatus, Dependency, Item, OutcomeQuery, PackedShardBatch, RequestBody};
-use crate::{Mesh, NodeId, ZoneId};
+use crate::{Mesh, NodeId, Round, ZoneId};
 
 pub(super) struct SiteMember {
     region: ZoneId,
@@ -18,6 +20,8 @@ pub(super) struct SiteMember {
     pub batches: Batches,
     summarizer: Summarizer,
     pub stages: RegionStages,
+    /// The id of each member's latest request to lead that this one has accepted, and the round of those requests.
+    accepted_requests: (Round, BTreeMap<NodeId, Digest>),
 }
 
 impl SiteMember {
@@ -29,6 +33,7 @@ impl SiteMember {
             batches: Batches::new(region),
             summarizer: Summarizer::new(region),
             stages: RegionStages::new(region),
+            accepted_requests: Default::default(),
         }
     }
 
@@ -44,6 +49,9 @@ impl SiteMember {
         });
         let proposals = current.map(|computation| &computation.proposal).chain([&latest]);
         self.tables.update_needs(runtime, proposals.map(|proposal| (proposal.tables[index], proposal.round)));
+        if self.accepted_requests.0 != runtime.get_next_round() {
+            self.accepted_requests = (runtime.get_next_round(), BTreeMap::new());
+        }
         self.batches.follow_log(runtime);
         self.leader.follow_log(runtime, &self.batches);
         self.summarizer.follow_log(runtime);
@@ -220,11 +228,13 @@ impl SiteMember {
                     runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
                     return Verdict::Done;
                 }
+                self.accepted_requests.1.insert(header.author, header.statement);
             }
             RequestBody::Offer { .. } if is_from_site => {
                 if self.summarizer.handle_offer(runtime, &self.batches, header.statement).is_none() {
                     return Verdict::Lacking(Vec::from([Dependency::Batch(header.statement)]));
                 }
+                self.accepted_requests.1.insert(header.author, header.statement);
                 if !header.is_repetition {
                     runtime.send_late_confirmation(
                         header.author,
@@ -257,6 +267,15 @@ impl SiteMember {
         let configuration = runtime.get_configuration();
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
         let is_proposed = computations.find_endorsement(runtime).is_some();
+        // A member that has been told `Working` would otherwise turn to the next leader only after its timeout.
+        if !self.accepted_requests.1.is_empty()
+            && !is_proposed
+            && !runtime.can_lead(sites, runtime.environment.node)
+        {
+            for (author, id) in core::mem::take(&mut self.accepted_requests.1) {
+                runtime.send_confirmation(author, id, ConfirmationStatus::Unable);
+            }
+        }
         let is_computing = computations.poll_running_phases(runtime);
         self.leader.advance_batch(runtime, &self.batches, [is_proposed, is_computing]);
         if let Some(site) = sites.find_site(runtime.environment.node) {

@@ -29,6 +29,8 @@ use crate::{Instant, NodeId, Round};
 
 /// The batches of a round that close without a proposer's request.
 const UNREQUESTED_BATCH_COUNT: usize = 3;
+/// If a full poll closes without more than one in this many devices, their late answers call for a further batch.
+const LACKING_SHARE_DIVISOR: usize = 4;
 
 /// A closed batch.
 pub(super) struct Draft {
@@ -72,6 +74,8 @@ struct Attempt {
     /// Whether the pool has been checked against the round's base table.
     is_checked: bool,
     full_poll: Option<FullPoll>,
+    /// The devices that the latest batch of that poll lacks, if they are so many that the round may have no quorum.
+    lacking_nodes: BTreeSet<NodeId>,
     triggers: Triggers,
     /// Whether this member needs the round itself, whichever member holds the records.
     needs_rerun: bool,
@@ -228,18 +232,28 @@ impl Collector {
         if admission.is_new {
             self.charge_record(context, record, context.environment.now);
         }
+        // An answer without a new input has no trigger of its own.
+        if self.attempt.lacking_nodes.contains(&record.node) && self.has_answered(context, record.node) {
+            self.attempt.lacking_nodes.remove(&record.node);
+            if context
+                .environment
+                .get_due_cycle()
+                .is_some_and(|cycle| !context.latest.used_cycles.contains(cycle))
+            {
+                self.attempt.triggers.add_request(context.environment.now, Request::RECOVERY);
+            }
+        }
         admission.lacks_outcome
     }
 
-    /// Takes the records of a shard batch, which another storing member has passed on if `is_relayed`.
+    /// Takes the records of a shard batch.
     pub fn handle_shard_batch(
         &mut self,
         context: &Context<'_>,
         chunk: &Arc<AttestedChunk>,
-        is_relayed: bool,
+        delivery: Delivery,
         actions: &mut Actions,
     ) {
-        let delivery = Delivery { is_relayed, needs_reply: false, is_for_recipient: false };
         for index in 0..chunk.batch.records.len() {
             self.handle_record(context, &VerifiedRecord::Attested(chunk.clone(), index), delivery, actions);
         }
@@ -264,7 +278,7 @@ impl Collector {
         let (position, timing) = (context.environment.get_cycle_position(), context.environment.timing);
         (!context.latest.used_cycles.contains(position.cycle)
             && self.attempt.batch_count < TableStore::MAX_TABLES_PER_LEADER / 2
-            && position.elapsed <= position.window + timing.get_round_time())
+            && position.elapsed <= position.window + timing.get_round_timeout())
         .then(|| !self.intake.pool.is_empty() && self.polled_cycle != Some(position.cycle))
     }
 
@@ -538,6 +552,12 @@ impl Collector {
             Draft { batch, merged, chunks, selection, unheard, is_repeated, close_time: environment.now };
         attempt.aggregator.handle_event(Event::Closed { draft, ends_gather });
         attempt.tables.insert(batch.table);
+        let entries = context.get_nodes().iter().zip(table.get_entries());
+        let lacking = entries.filter(|(_, entry)| is_full_poll && entry.record_round != attempt.round);
+        attempt.lacking_nodes = lacking.map(|(node, _)| *node).collect();
+        if attempt.lacking_nodes.len() * LACKING_SHARE_DIVISOR <= context.get_nodes().len() {
+            attempt.lacking_nodes.clear();
+        }
         attempt.is_requested = false;
         (attempt.triggers.pending, attempt.batch_count) =
             (None, attempt.batch_count + usize::from(!is_repeated));

@@ -230,8 +230,25 @@ impl RegionLeader {
         source: NodeId,
     ) {
         let is_held = self.collector.intake.pool.has_chunk(chunk.get_id());
+        let members =
+            runtime.get_configuration().get_sites(&runtime.environment.mesh, self.region).list_members();
+        // An earlier member passes a batch on only if it cannot lead, which this one may not know.
+        let is_for_recipient = source != chunk.batch.header.leader
+            && members
+                .iter()
+                .take_while(|member| **member != runtime.environment.node)
+                .any(|member| *member == source);
+        let delivery = Delivery {
+            is_relayed: source != chunk.batch.header.leader,
+            needs_reply: false,
+            is_for_recipient,
+        };
+        // A member that passes the batch on to another leader needs no signers.
+        let mut is_kept = true;
         let answered = self.run_collector(runtime, batches, |collector, context, actions| {
-            collector.handle_shard_batch(context, chunk, source != chunk.batch.header.leader, actions);
+            collector.handle_shard_batch(context, chunk, delivery, actions);
+            is_kept = context.find_other_leader().is_none()
+                || (context.can_lead() && (is_for_recipient || collector.get_full_poll().is_some()));
             Vec::from_iter(
                 chunk
                     .batch
@@ -242,7 +259,7 @@ impl RegionLeader {
             )
         });
         self.end_polls(runtime, answered);
-        if !is_held {
+        if is_kept && !is_held {
             let item = self.build_shard_item(runtime, chunk, false);
             self.sender.send_shard_batch(runtime, chunk, &item);
         }
@@ -260,7 +277,8 @@ impl RegionLeader {
     fn adopt_shard_batches(&mut self, runtime: &mut Runtime, batches: &Batches) {
         let chunks = Vec::from_iter(batches.list_shard_batches(runtime).cloned());
         self.run_collector(runtime, batches, |collector, context, actions| {
-            chunks.iter().for_each(|chunk| collector.handle_shard_batch(context, chunk, false, actions))
+            let delivery = Delivery { is_relayed: false, needs_reply: false, is_for_recipient: false };
+            chunks.iter().for_each(|chunk| collector.handle_shard_batch(context, chunk, delivery, actions))
         });
     }
 

@@ -375,13 +375,13 @@ impl ShardMember {
     }
 
     /// Starts the scheduled poll at the leader, so that it does not depend on the storing site's request. `latest` is the
-    /// round and the header of this device's latest outcome.
+    /// round and the header of this device's latest outcome, of which it has none in the first cycle and after a restart.
     fn start_scheduled_poll(
         &mut self,
         runtime: &mut Runtime,
         latest: Option<(Round, &RoundHeader)>,
     ) -> Option<()> {
-        let (environment, (round, header)) = (&runtime.environment, latest?);
+        let (environment, header) = (&runtime.environment, latest.map(|(_, header)| header));
         let (policy, position) = (environment.mesh.get_policy(), environment.get_cycle_position());
         let times = PollTimes::new(environment, self.shard, Some(position.cycle), self.transit_time);
         let start = position.window.saturating_sub(compute_early_lead(environment) * 2);
@@ -391,7 +391,7 @@ impl ShardMember {
         (policy.input_replicas > 0
             && polls_provisional(&environment.mesh)
             && !self.collector.has_polled(position.cycle)
-            && header.binding_cycle != Some(position.cycle)
+            && header.is_none_or(|header| header.binding_cycle != Some(position.cycle))
             && position.elapsed < position.window + grace
             && runtime.find_rank(&self.site.members) == Some(0))
         .then_some(())?;
@@ -400,10 +400,11 @@ impl ShardMember {
             .environment
             .poll_deadline(Timer::FullPollStart, now + start.saturating_sub(position.elapsed))
             .then_some(())?;
-        let Membership { absent, excluded, suspended, .. } = &header.membership;
+        let Membership { absent, excluded, suspended, .. } =
+            &header.map(|header| header.membership.clone()).unwrap_or_default();
         let period = SigningPeriod::new(&runtime.environment);
         let request = ShardPoll {
-            round: round.get_next().max(runtime.get_next_round()),
+            round: latest.map_or(Round(0), |(round, _)| round.get_next()).max(runtime.get_next_round()),
             shard: self.shard,
             cycle: Some(position.cycle),
             held: self.collector.list_passed(runtime.environment.get_cycle_start(), &period),

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use super::gathering::{Action, Context, Gathering, RegionStatus};
 use super::notices::{HeldNotice, RESTART_SPREAD};
 use super::presence::PresenceCheck;
-use super::proposal::build_proposal;
+use super::proposal::{build_proposal, has_quorum};
 use super::regions::{describe_region, find_passed_proposer, request_full_poll, request_summary};
 use super::scheduler::Plan;
 use super::step_detector::build_reset_proposal;
@@ -175,6 +175,13 @@ impl Drafter {
             recovery_time: recoveries.map(find_recovery_time).max(),
             is_rival: find_passed_proposer(runtime).is_some(),
             has_lasting_faults,
+            is_quorum_reachable: mesh.has_collecting_sites()
+                && has_quorum(
+                    &mesh,
+                    mesh.get_nodes()
+                        .filter(|node| !runtime.transport.is_reachable(environment, *node))
+                        .count(),
+                ),
             stage_time,
             awaits_late_regions: awaits_late_sources(&mesh, runtime.get_latest_proposal()),
         };

@@ -12,6 +12,7 @@ mod degraded_devices;
 mod findings;
 mod floods;
 mod forgeries;
+mod handovers;
 mod hedging;
 mod hosts;
 mod inputs;

@@ -159,6 +159,19 @@ fn a_straggler_is_announced_and_waits_for_the_certificate_of_the_previous_batch(
 }
 
 #[test]
+fn a_late_answer_without_a_new_input_closes_a_batch_only_if_the_full_poll_lacks_many_devices() {
+    for (heard_count, expected) in [(3, true), (4, false)] {
+        let mut fixture = Fixture::new(0);
+        fixture.start_full_poll(heard_count);
+        fixture.poll_table(23).unwrap();
+        fixture.collector.handle_certificate();
+        let input = create_record(NodeId(4), 1, 0).input;
+        fixture.send_record(Record { input, ..create_record(NodeId(4), 2, 0) });
+        assert_eq!(fixture.poll_table(25).is_some(), expected, "{heard_count} devices were heard");
+    }
+}
+
+#[test]
 fn the_fourth_batch_of_a_round_waits_for_a_proposers_request_and_its_notice_is_renewed() {
     let mut fixture = Fixture::new(0);
     fixture.start_full_poll(2);
