@@ -79,5 +79,5 @@ The entry now keeps its date if that is valid and the later one (`a_refused_inpu
 
 ## What remains
 
-- A step within the tolerance, or one that too few root members have measured because they restarted. Nobody can tell that proposer's claim from a corrupt one's.
+- A step that too few root members have measured because they restarted. [Others now move the dates](measured-steps.md). Nobody can tell that proposer's claim from a corrupt one's.
 - A record with an unchecked clock that waits on its way to the leader, as in a paused relay.

@@ -83,8 +83,6 @@ pub(crate) struct ClockChecks {
     has_polled: bool,
     /// Whether that median has jumped since.
     has_jumped: bool,
-    /// Whether it has jumped since the latest poll with a result.
-    is_jump_unconfirmed: bool,
     /// Whether the log has bound a cycle while the mesh time was in it, which confirms that time as well as a poll.
     has_matched_log: bool,
     /// The result of the latest poll, as a Unix time minus the monotonic time.
@@ -104,16 +102,11 @@ pub(crate) fn is_time_checked(runtime: &Runtime) -> bool {
         .is_some_and(|polled_us| polled_us.abs_diff(offset_us) <= 3 * CLOCK_TOLERANCE_US)
 }
 
-/// Returns whether the mesh time has jumped in this boot to a time that no poll has confirmed.
-pub(crate) fn has_unconfirmed_jump(runtime: &Runtime) -> bool {
-    runtime.clock_checks.is_jump_unconfirmed && !is_time_checked(runtime)
-}
-
-/// Without replicas, an answer to a poll states its time. Returns whether that time [waits for a poll](poll_pending_check)
-/// after a jump. A failed poll is repeated.
+/// Without replicas, an answer to a poll states its time only if that is checked. A device may have started in an area of
+/// wrong clocks, or they may have jumped since. Returns whether that time [waits for a poll](poll_pending_check). A failed
+/// poll is repeated.
 pub(crate) fn poll_answer_time_check(runtime: &mut Runtime) -> bool {
-    let needs_poll =
-        runtime.environment.mesh.get_policy().input_replicas == 0 && has_unconfirmed_jump(runtime);
+    let needs_poll = runtime.environment.mesh.get_policy().input_replicas == 0 && !is_time_checked(runtime);
     if needs_poll {
         request_time_check(runtime);
     }
@@ -281,7 +274,6 @@ impl Clock {
         let has_jumped = previous_us != 0 && previous_us.abs_diff(offset_us) > 3 * CLOCK_TOLERANCE_US;
         if has_jumped {
             (clock_checks.has_jumped, clock_checks.bound, self.prover) = (true, None, TimeProver::default());
-            clock_checks.is_jump_unconfirmed = true;
             // The earlier polls say nothing about the new time.
             self.backoff = (self.backoff.0.min(self.poll_end + environment.timing.get_phase_timeout()), 0);
         }
@@ -471,12 +463,8 @@ impl Clock {
             self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
             (self.poll, environment.is_clock_poll_requested) = (None, is_imprecise);
             environment.request_pass();
-            runtime.clock_checks = ClockChecks {
-                has_polled: true,
-                is_jump_unconfirmed: runtime.clock_checks.is_jump_unconfirmed && median_us.is_none(),
-                polled_offset_us: median_us,
-                ..ClockChecks::default()
-            };
+            runtime.clock_checks =
+                ClockChecks { has_polled: true, polled_offset_us: median_us, ..ClockChecks::default() };
         }
     }
 }

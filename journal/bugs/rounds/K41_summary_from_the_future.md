@@ -32,8 +32,9 @@ The site could detect that if a poll carried a value that its members certify on
 
 **Failed attempt.** The first form also checked every clock after its start. Around a manifest switch, a device then answered without a time, probably because its poll had failed. The new log's first round had no earlier one to bound that time, so it was dated 1970 and overdue (`a_new_device_acknowledges_nothing_before_the_switch`).
 
-**Still open.** A device that starts in an area of clocks that are ahead sees no jump, and can still be polled early until its mesh time is corrected. That case has no test.
+**A device that starts among such clocks** sees no jump, and a test reproduced the same miss for it. So every device now checks its clock after its start too. A first round whose answers state no time takes the time of its summaries, and binds no cycle.
+An answer also states no time after the one at which it is signed, since its poll may have arrived before a correction.
 
-**Cost.** Without replicas, one clock poll by each device after a jump, which its next answer waits for.
+**Cost.** Without replicas, one clock poll by each device after its start and after a jump, which its next answer waits for.
 
-**Test.** `an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle`, which was expected to fail before.
+**Test.** `an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle`, which was expected to fail before, and `an_early_answer_of_a_device_that_starts_among_clocks_that_are_ahead_binds_no_cycle`, which failed before the second fix.

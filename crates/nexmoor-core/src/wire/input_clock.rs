@@ -2,15 +2,31 @@
 //!
 //! Invariant: the log's time never goes back while an earlier date is valid, so no age decreases.
 
+use alloc::vec::Vec;
+
 use serde::{Deserialize, Serialize};
 
 use super::legacy_steps::LegacySteps;
 use crate::Round;
 use crate::table::EntryInput;
-use crate::wire::{InputSnapshot, LogTime};
+use crate::wire::{ExtendedOption, InputSnapshot, LogTime};
 
 /// The age of an input whose date is unknown or void. It exceeds every `max_input_age`.
 pub const UNKNOWN_AGE_S: u64 = u64::MAX;
+
+/// The most steps that apply to unexpired inputs.
+const MAX_STEP_COUNT: usize = 8;
+
+/// A step of the mesh time that a quorum of a root has measured on its monotonic clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClockStep {
+    /// The round that decides it. It moves no date that a later round has given.
+    pub round: Round,
+    /// It is negative if the clocks have gone back.
+    pub length_s: i64,
+    /// It moves no earlier date, since a forward step may correct an outage that precedes the measurement.
+    pub min_date_s: u64,
+}
 
 /// What the rounds before `round` have shown of the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,11 +56,29 @@ impl TimeHistory {
 
 /// The state from which the summaries of one round compute ages. It has its default without a `max_input_age`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "EncodedClock", into = "EncodedClock")]
 pub struct InputClock {
     /// Kept after an upgrade, until every input that they apply to has expired.
     pub(super) legacy_steps: LegacySteps,
     /// `None` in the rounds of earlier releases.
     pub(super) history: Option<TimeHistory>,
+    /// The decided steps, oldest first, each with the log's time at its round, which later steps have moved too.
+    pub(super) steps: Vec<(ClockStep, u64)>,
+}
+
+type EncodedClock = (LegacySteps, ExtendedOption<TimeHistory, Vec<(ClockStep, u64)>>);
+
+impl From<InputClock> for EncodedClock {
+    fn from(clock: InputClock) -> Self {
+        (clock.legacy_steps, ExtendedOption::new(clock.history, clock.steps))
+    }
+}
+
+impl From<EncodedClock> for InputClock {
+    fn from((legacy_steps, extended): EncodedClock) -> Self {
+        let (history, steps) = extended.into_parts();
+        Self { legacy_steps, history, steps }
+    }
 }
 
 impl InputClock {
@@ -59,7 +93,26 @@ impl InputClock {
         let history = history.add_time(snapshot.header.round, time_s.unwrap_or(0));
         let legacy_steps =
             if history.reset.is_none() { self.legacy_steps.clone() } else { Default::default() };
-        Self { legacy_steps, history: Some(history) }
+        Self { legacy_steps, history: Some(history), steps: self.steps.clone() }
+    }
+
+    /// Returns this clock after `step`. The log's time follows a forward one, so that its undoing voids the moved dates.
+    pub(crate) fn add_step(mut self, step: ClockStep) -> Self {
+        let history = self.history.get_or_insert_default();
+        for time_s in self.steps.iter_mut().map(|(_, time_s)| time_s).chain([&mut history.time_s]) {
+            *time_s = time_s.saturating_add_signed(step.length_s.max(0));
+        }
+        self.steps.push((step, history.time_s));
+        self
+    }
+
+    /// Returns whether a round may decide a further step.
+    pub(crate) fn admits_step(&self) -> bool {
+        self.steps.len() < MAX_STEP_COUNT && self.legacy_steps.is_empty()
+    }
+
+    pub(crate) fn get_latest_step(&self) -> Option<ClockStep> {
+        Some(self.steps.last()?.0)
     }
 
     /// Returns the clock of `round`, which follows the rounds that this clock has seen.
@@ -69,6 +122,8 @@ impl InputClock {
         if history.time_s.saturating_sub(self.legacy_steps.compute_max_date_s()) > max_age_s {
             self.legacy_steps = LegacySteps::default();
         }
+        let lifetime_s = max_age_s.saturating_add(2 * tolerance_s);
+        self.steps.retain(|(_, time_s)| history.time_s.saturating_sub(*time_s) <= lifetime_s);
         self
     }
 
@@ -87,8 +142,14 @@ impl InputClock {
         let time_s = histories.clone().map(|history| history.time_s).max()?;
         let resets = histories.filter_map(|history| history.reset).filter(|reset| reset.round < round);
         let reset = resets.min_by_key(|reset| (core::cmp::Reverse(reset.round), reset.time_s));
-        let clock =
-            Self { history: Some(TimeHistory { time_s, reset, ..Default::default() }), ..Self::default() };
+        let list_backward_steps = |clock: &Self| {
+            let steps = clock.steps.iter().filter(|(step, _)| step.length_s < 0 && step.round < round);
+            Vec::from_iter(steps.take(MAX_STEP_COUNT).map(|(step, _)| (*step, time_s)))
+        };
+        let steps = (clocks.clone().map(list_backward_steps))
+            .min_by_key(|steps| steps.iter().map(|(step, _)| i128::from(step.length_s)).sum::<i128>())?;
+        let history = Some(TimeHistory { time_s, reset, ..Default::default() });
+        let clock = Self { history, steps, ..Self::default() };
         Some(if clocks.into_iter().all(|clock| clock.legacy_steps.is_empty()) {
             clock
         } else {
@@ -126,7 +187,10 @@ impl InputClock {
         let shift_date = |time_s| self.legacy_steps.shift_date(input.round, input.submitted_s, time_s);
         let Some(history) = self.history else { return read_s.saturating_sub(shift_date(read_s)) };
         let TimeHistory { time_s, tolerance_s, reset, .. } = history.add_time(history.round, read_s);
-        let date_s = shift_date(time_s);
+        let date_s = self.steps.iter().fold(shift_date(time_s), |date_s, (step, _)| {
+            let is_moved = input.round <= step.round && date_s >= step.min_date_s;
+            if is_moved { date_s.saturating_add_signed(step.length_s) } else { date_s }
+        });
         let is_later = |time_s: u64| date_s > time_s.saturating_add(tolerance_s);
         // A batch of the round that has gone back may have closed before the step.
         let is_void = reset.is_some_and(|reset| {
@@ -139,7 +203,6 @@ impl InputClock {
 #[cfg(test)]
 mod tests {
     use alloc::sync::Arc;
-    use alloc::vec::Vec;
 
     use super::*;
     use crate::crypto::{decode_value, encode_value};
@@ -170,7 +233,10 @@ mod tests {
 
     /// Decodes one step from its round, `end_s`, `length_s` and `backward_step`.
     fn create_legacy_clock(step: (u64, u64, u64, Option<(u64, u64)>)) -> InputClock {
-        InputClock { legacy_steps: decode_value(&encode_value(&Vec::from([step]))).unwrap(), history: None }
+        InputClock {
+            legacy_steps: decode_value(&encode_value(&Vec::from([step]))).unwrap(),
+            ..InputClock::default()
+        }
     }
 
     #[test]
@@ -208,6 +274,29 @@ mod tests {
         let merged = InputClock::merge_clocks(clocks.iter(), Round(5)).unwrap();
         assert_eq!((merged.get_time_s(), merged.find_first_valid_round(8100)), (8100, Round(2)));
         assert_eq!(InputClock::merge_clocks(clocks[3..].iter(), Round(5)), None);
+    }
+
+    #[test]
+    fn a_step_moves_only_the_dates_that_its_root_has_measured() {
+        let step = ClockStep { round: Round(2), length_s: 7200, min_date_s: 8800 };
+        let clock = run_rounds(InputClock::default(), &[&[9000]]).add_step(step);
+        assert_eq!(decode_value(&encode_value(&clock)).as_ref(), Some(&clock));
+        let inputs = [create_input(1, 8900), create_input(1, 8700), create_input(3, 8900)];
+        assert_eq!(inputs.each_ref().map(|input| clock.compute_age_s(input, 16_250)), [150, 7550, 7350]);
+        assert_eq!(
+            clock.start_round(Round(3), MAX_AGE_S, TOLERANCE_S).compute_age_s(&inputs[0], 9050),
+            UNKNOWN_AGE_S
+        );
+    }
+
+    #[test]
+    fn merged_clocks_keep_only_backward_steps() {
+        let clocks = [-8, 100].map(|length_s| {
+            let step = ClockStep { round: Round(2), length_s, min_date_s: 0 };
+            run_rounds(InputClock::default(), &[&[9000]]).add_step(step)
+        });
+        let merged = InputClock::merge_clocks(clocks.iter(), Round(5)).unwrap();
+        assert_eq!(merged.compute_age_s(&create_input(1, 9000), 9200), 208);
     }
 
     #[test]

@@ -17,7 +17,7 @@ fn poll_log_repair(runtime: &mut Runtime) -> bool {
     // The clocks may return to cycles that have had their rounds, and pass the log's time again before the next one.
     let time_s = runtime.environment.get_mesh_time().as_secs();
     let has_gone_back = build_input_clock(runtime).has_gone_back(time_s)
-        || (runtime.step_detector.has_hidden_step(time_s, runtime.environment.now)
+        || (super::step_detector::needs_clock_round(runtime)
             && !poll_time_check(runtime)
             && is_time_checked(runtime));
     let (previous, environment) = (runtime.get_latest_proposal().clone(), &mut runtime.environment);

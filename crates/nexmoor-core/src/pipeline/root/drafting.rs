@@ -10,7 +10,7 @@ use super::presence::PresenceCheck;
 use super::proposal::{build_proposal, has_quorum};
 use super::regions::{describe_region, find_passed_proposer, request_full_poll, request_summary};
 use super::scheduler::Plan;
-use super::step_detector::build_reset_proposal;
+use super::step_detector::{build_reset_proposal, find_measured_step, needs_clock_round};
 use super::summaries::{HeldSummary, Summaries, get_notice_expiry, is_eagerly_endorsed};
 use crate::agreement::binds_wrong_cycle;
 use crate::clock::{is_time_checked, poll_time_check};
@@ -369,12 +369,13 @@ impl Drafter {
                 runtime.environment.request_pass();
                 return None;
             }
-        } else if runtime.step_detector.has_hidden_step(runtime.environment.get_mesh_time().as_secs(), now) {
+        } else if needs_clock_round(runtime) {
             (!poll_time_check(runtime)).then_some(())?;
             if is_time_checked(runtime) {
-                let request = RequestBody::EndorseReset { round: runtime.get_next_round() };
+                let step = find_measured_step(runtime);
+                let request = RequestBody::EndorseReset { round: runtime.get_next_round(), step };
                 (self.draft, self.cycle, self.eager_delay) =
-                    (Some((build_reset_proposal(runtime), request)), None, None);
+                    (Some((build_reset_proposal(runtime, step), request)), None, None);
             }
         }
         if self.draft.is_none() {

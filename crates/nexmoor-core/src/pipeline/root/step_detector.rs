@@ -1,13 +1,16 @@
 //! Detects a backward step of the clocks that is too short for the times of the rounds to show it.
 //!
 //! The log's time plus the monotonic time since is a lower bound of the time that the clocks would show without a step. A
-//! root that finds its mesh time behind that bound decides that the next round voids the earlier dates.
+//! root that finds its mesh time behind that bound decides that the next round voids the earlier dates. A forward step,
+//! and a backward one within the tolerance, instead move those dates by their [measured length](StepMeter).
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
-use crate::clock::{is_time_checked, poll_time_check};
+use super::step_meter::StepMeter;
+use crate::clock::{is_time_checked, poll_time_check, request_time_check};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::wire::{Endorsement, InputClock, Proposal, Statement};
+use crate::wire::{ClockStep, Endorsement, InputClock, Proposal, Statement};
 use crate::{Instant, Round};
 
 /// The reciprocal of the share of the monotonic time that is discounted, since that clock may run fast.
@@ -19,6 +22,9 @@ pub(crate) struct StepDetector {
     clock: InputClock,
     /// A time of the log, and when this device learned of it.
     origin: (u64, Instant),
+    meter: Option<StepMeter>,
+    /// Whether a round has been decided since the meter last asked for a poll.
+    is_check_due: bool,
 }
 
 impl StepDetector {
@@ -27,15 +33,21 @@ impl StepDetector {
     pub fn handle_decision(&mut self, clock: InputClock, now: Instant) {
         let get_reset_round = |clock: &InputClock| clock.get_reset().map_or(Round(0), |reset| reset.round);
         let is_reset = get_reset_round(&clock) != get_reset_round(&self.clock);
-        self.clock = clock;
-        if is_reset || self.origin.0 == 0 || self.clock.get_time_s() > self.measure_time_s(now) {
+        let known_round = self.clock.get_latest_step().map(|step| step.round);
+        let step = clock.get_latest_step().filter(|step| Some(step.round) > known_round);
+        (self.clock, self.is_check_due) = (clock, self.origin.1 > Instant::default());
+        self.meter = self.meter.and_then(|meter| step.map_or(Some(meter), |step| meter.apply_step(&step)));
+        if is_reset || self.origin.0 == 0 {
             self.restart_measurement(now);
+        } else if step.is_none() && self.clock.get_time_s() > self.measure_time_s(now) {
+            // After a step it stays, so that a full poll dates the inputs that the step has not moved.
+            self.origin = (self.clock.get_time_s(), now);
         }
     }
 
     /// Discards the time since the latest decision, which the other members may not have measured.
     pub fn restart_measurement(&mut self, now: Instant) {
-        self.origin = (self.clock.get_time_s(), now);
+        (self.origin, self.meter) = ((self.clock.get_time_s(), now), None);
     }
 
     fn measure_time_s(&self, now: Instant) -> u64 {
@@ -69,31 +81,86 @@ impl StepDetector {
     }
 }
 
-/// Returns the next round, which decides only that the one after it voids the earlier dates.
-pub(super) fn build_reset_proposal(runtime: &Runtime) -> Endorsement {
+/// With a `max_input_age`, lets a root member measure the steps of its mesh time, once a poll has confirmed that.
+pub(super) fn advance_step_meter(runtime: &mut Runtime) {
+    let is_member = || runtime.get_configuration().list_proposers().contains(&runtime.environment.node);
+    if runtime.environment.mesh.get_policy().max_input_age.is_none() || !is_member() {
+        runtime.step_detector.meter = None;
+        return;
+    }
+    let (environment, is_checked) = (&runtime.environment, is_time_checked(runtime));
+    let (offset_us, time_s) = (environment.get_mesh_offset_us(), environment.get_mesh_time().as_secs());
+    let StepDetector { clock, meter, .. } = &mut runtime.step_detector;
+    *meter = (meter.and_then(|meter| meter.observe_time(offset_us, time_s, clock))).or_else(|| {
+        (is_checked && !clock.has_gone_back(time_s)).then(|| StepMeter::new(offset_us, time_s, clock))
+    });
+    // Before a decision, a poll may fail, and its backoff would delay the polls that a round waits for.
+    if core::mem::take(&mut runtime.step_detector.is_check_due) && runtime.step_detector.meter.is_none() {
+        request_time_check(runtime);
+    }
+}
+
+/// Returns the meter, unless the next round can decide no step or has to void the dates.
+fn find_meter(runtime: &Runtime) -> Option<StepMeter> {
+    let (detector, time_s) = (&runtime.step_detector, runtime.environment.get_mesh_time().as_secs());
+    detector.meter.filter(|_| detector.clock.admits_step() && !detector.clock.has_gone_back(time_s))
+}
+
+/// Returns the step that this proposer has measured, unless it is a hidden one.
+pub(super) fn find_measured_step(runtime: &Runtime) -> Option<ClockStep> {
+    let environment = &runtime.environment;
+    let step = find_meter(runtime)?
+        .find_step(runtime.get_next_round(), environment.timing.get_phase_timeout().as_secs());
+    step.filter(|_| {
+        !runtime.step_detector.has_hidden_step(environment.get_mesh_time().as_secs(), environment.now)
+    })
+}
+
+/// Returns whether the next round should decide only a step or a reset, once a poll has confirmed the mesh time.
+pub(super) fn needs_clock_round(runtime: &Runtime) -> bool {
+    let environment = &runtime.environment;
+    runtime.step_detector.has_hidden_step(environment.get_mesh_time().as_secs(), environment.now)
+        || find_measured_step(runtime).is_some()
+}
+
+/// Returns the next round, which decides only `step`, or without one that the round after it voids the earlier dates.
+pub(super) fn build_reset_proposal(runtime: &Runtime, step: Option<ClockStep>) -> Endorsement {
     let previous = runtime.get_latest_proposal();
     let mut proposal =
         Proposal { round: previous.round.get_next(), configuration: None, ..Proposal::clone(previous) };
     proposal.extension.deferred_cycle = None;
     proposal.extension.late_members = crate::agreement::list_late_members(runtime).into_iter().collect();
     proposal.extension.legacy_nonces.clear();
-    proposal.extension.is_reset_due = true;
+    match step {
+        Some(step) => proposal.extension.clock_steps.push(step),
+        None => (proposal.extension.is_reset_due, proposal.extension.clock_steps) = (true, Vec::new()),
+    }
     Endorsement { proposal: Arc::new(proposal) }
 }
 
 /// Endorses [`build_reset_proposal`] if this member has measured the step, and a poll has confirmed its mesh time. The
 /// members of a root are adjacent, so they may share a wrong time.
-pub(crate) fn handle_endorse_reset(runtime: &mut Runtime, header: &RequestHeader) -> Verdict {
+pub(crate) fn handle_endorse_reset(
+    runtime: &mut Runtime,
+    header: &RequestHeader,
+    step: Option<ClockStep>,
+) -> Verdict {
+    advance_step_meter(runtime);
     let (time_s, now) = (runtime.environment.get_mesh_time().as_secs(), runtime.environment.now);
-    if !runtime.get_configuration().list_proposers().contains(&header.author)
-        || !runtime.step_detector.confirms_step(time_s, now)
-    {
+    let is_confirmed = match &step {
+        Some(step) => {
+            step.round == runtime.get_next_round()
+                && find_meter(runtime).is_some_and(|meter| meter.confirms_step(step))
+        }
+        None => runtime.step_detector.confirms_step(time_s, now),
+    };
+    if !runtime.get_configuration().list_proposers().contains(&header.author) || !is_confirmed {
         return Verdict::Done;
     }
     if poll_time_check(runtime) {
         return Verdict::Deferred;
     }
-    let statement = build_reset_proposal(runtime).get_digest(&runtime.environment.mesh);
+    let statement = build_reset_proposal(runtime, step).get_digest(&runtime.environment.mesh);
     runtime.vote_if_expected(header, is_time_checked(runtime).then_some(statement))
 }
 

@@ -124,13 +124,16 @@ fn an_input_from_before_the_clock_is_set_counts() {
 }
 
 #[test]
-fn a_step_of_all_clocks_expires_the_earlier_inputs_and_the_later_ones_by_their_true_age() {
+fn a_step_of_all_clocks_extends_no_earlier_input_and_the_later_ones_expire_by_their_true_age() {
     for offset_s in [7200.0, -7200.0] {
-        let (mut simulation, _) = start_with_absent_device();
+        let (mut simulation, first_s) = start_with_absent_device();
         step_all_clocks(&mut simulation, offset_s);
         simulation.run_for(PERIOD_S);
-        assert_absent_input_is_expired(&mut simulation);
-        simulation.run_until(MAX_AGE_S + 10.0);
+        match offset_s > 0.0 {
+            true => assert_expired_inputs(&mut simulation, &[], 57.0),
+            false => assert_absent_input_is_expired(&mut simulation),
+        }
+        simulation.run_until(if offset_s > 0.0 { first_s } else { 0.0 } + MAX_AGE_S + 10.0);
         assert_only_new_input_counts(&mut simulation);
         let is_expired = |mesh: &Simulation| mesh.get_status(NodeId(5)).unwrap().is_input_expired;
         assert!(is_expired(&simulation));
@@ -143,13 +146,57 @@ fn a_step_of_all_clocks_expires_the_earlier_inputs_and_the_later_ones_by_their_t
 }
 
 #[test]
-fn a_short_forward_step_adds_its_length_to_the_age() {
+fn two_short_forward_steps_add_nothing_to_the_age() {
     let (mut simulation, submitted_s) = start_with_absent_device();
     for offset_s in [200.0, 100.0] {
         step_all_clocks(&mut simulation, offset_s);
         simulation.run_for(PERIOD_S);
     }
-    assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S - 300.0, 10.0);
+    assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
+}
+
+/// The root has run across the correction, and not across the outage that it corrects.
+#[test]
+fn a_correction_of_saved_clocks_adds_the_outage_only_to_the_ages_from_before_it() {
+    let (mut simulation, first_s) = start_with_absent_device();
+    let nodes = Vec::from_iter((0..6).map(NodeId));
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 2.0 * PERIOD_S);
+    step_clocks(&mut simulation, &nodes, -2.0 * PERIOD_S);
+    simulation.run_for(3.0 * PERIOD_S);
+    let second_s = simulation.get_time_s();
+    acknowledge_input(&mut simulation, NodeId(5), 20.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(5)], PERMANENT_S);
+    step_clocks(&mut simulation, &nodes, 2.0 * PERIOD_S);
+    assert_lifetime(&mut simulation, NodeId(6), first_s + MAX_AGE_S, 10.0);
+    for (margin_s, total) in [(-10.0, 22.0), (10.0, 2.0)] {
+        simulation.run_until(second_s + MAX_AGE_S + margin_s);
+        assert_eq!(super::measure_inputs(&mut simulation).0, total);
+    }
+}
+
+#[test]
+fn a_switch_keeps_a_decided_step() {
+    for offset_s in [7200.0, -15.0] {
+        let (mut simulation, submitted_s) = start_with_absent_device();
+        step_all_clocks(&mut simulation, offset_s);
+        simulation.run_for(PERIOD_S);
+        simulation.plan_update(&limit_input_age(create_ring(7)).deployment, &[]).unwrap();
+        assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+        assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
+        assert_eq!(simulation.get_manifest_version(NodeId(0)), 2);
+    }
+}
+
+#[test]
+fn a_forward_step_around_the_root_extends_no_input() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(40)));
+    let area = list_nearest_devices(&simulation, get_first_proposer(&simulation), 13);
+    let node = list_devices(&simulation).into_iter().rfind(|node| !area.contains(node)).unwrap();
+    simulation.run_until(PERIOD_S + 20.0);
+    acknowledge_input(&mut simulation, node, 50.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], PERMANENT_S);
+    step_clocks(&mut simulation, &area, 40.0);
+    assert_lifetime(&mut simulation, node, PERIOD_S + 20.0 + MAX_AGE_S, 10.0);
 }
 
 /// No round shows an earlier time than the one before it. One of the steps ends in the second that the log already states.
@@ -351,7 +398,7 @@ fn a_proposer_that_pauses_or_restarts_across_the_correction_of_a_backward_step_l
 }
 
 #[test]
-fn a_backward_step_revives_no_expired_input_and_its_correction_ages_the_later_ones() {
+fn a_backward_step_revives_no_expired_input_and_its_correction_keeps_the_later_ones() {
     let (mut simulation, _) = start_with_absent_device();
     simulation.run_until(MAX_AGE_S + PERIOD_S / 2.0);
     step_all_clocks(&mut simulation, -MAX_AGE_S / 2.0);
@@ -361,7 +408,7 @@ fn a_backward_step_revives_no_expired_input_and_its_correction_ages_the_later_on
     acknowledge_input(&mut simulation, NodeId(5), 50.0);
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(5)], PERMANENT_S);
     step_all_clocks(&mut simulation, MAX_AGE_S / 2.0);
-    assert_lifetime(&mut simulation, NodeId(5), submitted_s + MAX_AGE_S / 2.0, 10.0);
+    assert_lifetime(&mut simulation, NodeId(5), submitted_s + MAX_AGE_S, 10.0);
 }
 
 #[test]
@@ -378,10 +425,13 @@ fn no_sequence_of_steps_with_a_backward_one_revives_an_input() {
         sequences_s.into_iter().flat_map(|offsets_s| [(offsets_s, PERIOD_S), (offsets_s, 15.0)])
     {
         let (mut simulation, _) = start_with_absent_device();
-        for offset_s in offsets_s {
+        for (index, offset_s) in offsets_s.iter().enumerate() {
             step_all_clocks(&mut simulation, *offset_s);
             simulation.run_for(interval_s);
-            assert_inputs_after_step(&mut simulation);
+            match index == 0 && *offset_s > 0.0 {
+                true => assert_expired_inputs(&mut simulation, &[], 57.0),
+                false => assert_inputs_after_step(&mut simulation),
+            }
         }
         // At the last two times, the last sequence's clocks have passed the input's date again.
         for excess_s in [-10.0, 50.0, 400.0, 700.0] {

@@ -157,6 +157,16 @@ fn a_root_endorses_no_absence_that_it_has_not_measured() {
 
 #[test]
 fn a_root_endorses_no_reset_for_a_step_that_it_has_not_measured() {
+    assert_clock_round_needs_step(None, -40.0);
+}
+
+#[test]
+fn a_root_endorses_no_step_that_it_has_not_measured() {
+    assert_clock_round_needs_step(Some(40), 40.0);
+}
+
+/// Asserts that a root endorses a step of `length_s`, or without one a reset, only after its clocks have stepped by `step_s`.
+fn assert_clock_round_needs_step(length_s: Option<i64>, step_s: f64) {
     let mut simulation = start_settled_mesh(&limit_input_age(create_complete_graph()));
     let mesh = simulation.get_mesh().clone();
     let nodes = mesh.get_first_configuration().list_proposers();
@@ -174,10 +184,13 @@ fn a_root_endorses_no_reset_for_a_step_that_it_has_not_measured() {
         _ => None,
     };
     let mut proposal = Proposal::clone(&items.lock().unwrap().iter().rev().find_map(find_proposal).unwrap());
-    (proposal.round, proposal.extension.is_reset_due) = (proposal.round.get_next(), true);
-    let body = RequestBody::EndorseReset { round: proposal.round };
+    let (round, min_date_s) = (proposal.round.get_next(), simulation.get_unix_time().as_secs() - 30);
+    let step = length_s.map(|length_s| nexmoor_core::wire::ClockStep { round, length_s, min_date_s });
+    (proposal.round, proposal.extension.is_reset_due) = (round, step.is_none());
+    proposal.extension.clock_steps.extend(step);
+    let body = RequestBody::EndorseReset { round, step };
     let statement = Endorsement { proposal: Arc::new(proposal) }.get_digest(&mesh);
-    for (offset_s, is_endorsed) in [(0.0, false), (-40.0, true)] {
+    for (offset_s, is_endorsed) in [(0.0, false), (step_s, true)] {
         super::step_clocks(&mut simulation, &nodes, offset_s);
         simulation.run_for(2.0);
         let request = Request { author: corrupt, statement, body: body.clone() };

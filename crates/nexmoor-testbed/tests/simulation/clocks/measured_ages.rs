@@ -117,8 +117,7 @@ fn the_rounds_between_a_step_and_the_next_scheduled_one_count_the_inputs_of_runn
 }
 
 #[test]
-#[should_panic(expected = "NodeId(6) at time_s")]
-fn known_issue_a_forward_step_that_the_root_has_measured_expires_the_input_of_an_absent_device() {
+fn a_forward_step_that_the_root_has_measured_keeps_the_input_of_an_absent_device() {
     let (mut simulation, submitted_s) = start_with_input();
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(6)], PERMANENT_S);
     let nodes = list_devices(&simulation);
@@ -126,7 +125,7 @@ fn known_issue_a_forward_step_that_the_root_has_measured_expires_the_input_of_an
     assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
 }
 
-/// Device 5 has run across the step, but no round asks it for its measurement.
+/// Only device 5 has run across the step, and a corrupt device could state the same without one.
 #[test]
 #[should_panic(expected = "NodeId(6) at time_s")]
 fn known_issue_a_backward_step_during_a_restart_of_the_root_extends_the_input_of_an_absent_device() {
@@ -141,8 +140,7 @@ fn known_issue_a_backward_step_during_a_restart_of_the_root_extends_the_input_of
 
 /// The step is within the signers' tolerance, and every running device has measured it.
 #[test]
-#[should_panic(expected = "NodeId(6) at time_s")]
-fn known_issue_a_backward_step_within_the_tolerance_extends_the_input_of_an_absent_device() {
+fn a_backward_step_within_the_tolerance_extends_no_input_of_an_absent_device() {
     let (mut simulation, submitted_s) = start_with_input();
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(6)], PERMANENT_S);
     let nodes = list_devices(&simulation);

@@ -112,6 +112,16 @@ fn a_clock_that_is_behind_costs_one_round_and_no_cycle() {
 /// Most clocks around the device are ahead too, and its clock polls are lost.
 #[test]
 fn an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle() {
+    assert_early_answer_binds_no_cycle(false);
+}
+
+#[test]
+fn an_early_answer_of_a_device_that_starts_among_clocks_that_are_ahead_binds_no_cycle() {
+    assert_early_answer_binds_no_cycle(true);
+}
+
+/// With `has_restart`, the polled device sees no jump of its mesh time.
+fn assert_early_answer_binds_no_cycle(has_restart: bool) {
     let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second))).chain([
         (6, 7),
         (7, 8),
@@ -126,6 +136,14 @@ fn an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle() {
     let (leader, device) = (members[0], NodeId(8));
     let (corrupt, records) = (NodeId(if leader.0 == 6 { 5 } else { 6 }), Arc::new(Mutex::new(Vec::new())));
     let injector = Injector::install_filter(&mut simulation, corrupt);
+    let area = [7, 8, 9].map(NodeId);
+    inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: 3620.0 }, &area, 1e5);
+    if has_restart {
+        inject_fault(&mut simulation, FaultKind::Crash, &area, 0.1);
+        simulation.run_for(0.1001);
+        crate::clocks::drop_clock_polls(&mut simulation);
+        simulation.run_until(45.0);
+    }
     let withheld = records.clone();
     crate::schedules::drop_items_if_sent(&mut simulation, move |item| match item {
         Item::Request(signed) => matches!(signed.content.body, RequestBody::ReadClock { .. }),
@@ -135,7 +153,6 @@ fn an_early_answer_by_a_mesh_time_that_is_ahead_binds_no_cycle() {
         }
         _ => false,
     });
-    inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: 3620.0 }, &[7, 8, 9].map(NodeId), 1e5);
     simulation.run_until(55.0);
     injector.restore_filter(&mut simulation);
     let round = get_next_round(&simulation, device);
