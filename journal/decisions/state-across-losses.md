@@ -110,3 +110,6 @@ If a region's inputs of a known round are gone, nobody can compute its shares, a
 | **Store it as an estimate, which a plan must accept by name.** | Built, from the existing consent to losses. It also lets any older backup stand in, since the answers now show its date. |
 
 No round binds on an estimate. An aquifer that waited while the allocation went on would miss that pumping.
+
+**Still not fixed.** A suspension alone cannot continue a region whose last inputs are gone, since the result would be such an estimate. The epoch and that consent do.
+`known_issue_later_roots_do_not_finish_a_binding_round_whose_own_roots_are_gone` needs ten council members to die while one phase is held up. Later roots would need the old configuration, and the archive a second proof for the ledger. An epoch replays that round exactly, so I built neither.

@@ -7,6 +7,6 @@ If the backup lacked two rounds, the state of every region was lost instead, and
 
 **Fix.** Such a state is stored as an [estimate](../../decisions/state-across-losses.md#where-no-disk-has-the-truth). No round binds on it, and the answers name its date and both remedies. `--accept-loss exact_state` continues from it without any typing.
 
-**Tests.** `the_state_of_a_region_that_fails_before_its_backup_continues_once_the_operator_accepts_the_estimate` and `a_backup_that_lacks_two_binding_rounds_yields_an_estimate_that_outlasts_a_plan_without_consent`.
+**Tests.** `the_state_of_a_region_that_fails_before_its_backup_continues_once_the_operator_accepts_the_estimate`, `new_sites_that_cannot_replay_a_binding_round_store_an_estimate` and `a_backup_that_lacks_two_binding_rounds_yields_an_estimate_that_outlasts_a_plan_without_consent`.
 
 **Cost.** After such an epoch, irrigation waits for one more plan, unless the epoch's own plan has that option.

@@ -647,3 +647,36 @@ fn an_epoch_replays_a_binding_round_whose_whole_council_is_gone() {
     run.deferred_cycle = Some(2);
     assert_state_continues(&mut run, "direct", 10, LARGE_DEVICE_COUNT);
 }
+
+/// The epoch doubles the mesh, so some region's sites are new devices, which lack the manifest of the interrupted round.
+#[test]
+fn new_sites_that_cannot_replay_a_binding_round_store_an_estimate() {
+    let mut run = start_district(&build_dense_district(24, "direct"));
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    run.run_until(2, 15.0);
+    let mut deployment = build_dense_district(DEVICE_COUNT, "direct");
+    deployment.accepted_losses = vec!["groundwater.rows".into()];
+    let entry = submit_epoch(&mut run, &deployment, &[]);
+    run.simulation.keep_values(entry, 2);
+    run.run_until(6, 50.0);
+    let answer = &run.simulation.get_agent(entry).unwrap().get_answers()[BALANCE];
+    assert_eq!(answer.reason, Some(Reason::StateLost));
+    assert!(answer.detail.as_ref().is_some_and(|detail| detail.contains("estimate")), "{answer:?}");
+}
+
+/// Each root of the round in cycle 2 is replaced in turn, while a phase of that round is held up.
+#[test]
+#[should_panic(expected = "left: 0")]
+fn known_issue_later_roots_do_not_finish_a_binding_round_whose_own_roots_are_gone() {
+    let mut run = start_district(&build_dense_district(DEVICE_COUNT, "direct"));
+    let roots = run.simulation.get_status(NodeId(0)).unwrap().configuration.roots.clone();
+    drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
+    for (cycle, root) in [2, 4].into_iter().zip(&roots) {
+        run.run_until(cycle, 15.0);
+        crash_devices(&mut run, &root.members[..5], 20.0 * PERIOD_S);
+    }
+    run.run_until(6, 15.0);
+    crate::schedules::clear_edits(&mut run.simulation);
+    run.run_until(9, 50.0);
+    assert_eq!(count_settled_devices(&run, 9, GROUNDWATER), DEVICE_COUNT - 10);
+}
