@@ -156,6 +156,51 @@ fn couplings_that_ignore_the_positions_are_refused_unless_the_order_is_declared(
     read_chain(|row| row * 17 % 40, "rows_in_node_order = true").unwrap();
 }
 
+/// Reads a chain of `count` cells in which `V-k` pumps at row k. Both nodes.csv and recharge.csv list the devices sorted by
+/// `get_sort_key`, and adjacent ones are `spacing_m` apart.
+fn read_sorted_chain(
+    count: usize,
+    spacing_m: usize,
+    get_sort_key: fn(&usize) -> usize,
+) -> Result<(), PlanError> {
+    let mut rows = Vec::from_iter(1..=count);
+    rows.sort_by_key(get_sort_key);
+    let format_lines = |header: &str, format_line: &dyn Fn(usize) -> String| {
+        rows.iter().fold(header.to_string(), |text, row| text + &format_line(*row))
+    };
+    let format_link = |row: usize, line: String| if row > 1 { line } else { String::new() };
+    let header =
+        format!("%%MatrixMarket matrix coordinate real symmetric\n{count} {count} {}", 2 * count - 1);
+    let format_entries =
+        |row| format!("\n{row} {row} 3") + &format_link(row, format!("\n{row} {} -1", row - 1));
+    read_files(&[
+        ("nodes.csv", &format_lines("node_id,x_m,y_m", &|row| format!("\nV-{row},{},0", spacing_m * row))),
+        (
+            "links.csv",
+            &format_lines("node_a,node_b", &|row| format_link(row, format!("\nV-{row},V-{}", row - 1))),
+        ),
+        ("recharge.csv", &format_lines("node_id,recharge", &|row| format!("\nV-{row},1"))),
+        ("aquifer.mtx", &format_lines(&header, &format_entries)),
+    ])
+    .map(drop)
+}
+
+#[test]
+fn files_that_are_sorted_alike_are_refused_if_the_order_of_the_names_fits_the_matrix() {
+    read_sorted_chain(12, 100, |row| *row).unwrap();
+    // Three farms take turns along the chain. The second sort keeps most couplings short.
+    for result in [read_sorted_chain(12, 100, |row| row % 3), read_sorted_chain(60, 100, |row| row % 4)] {
+        assert_error(result.unwrap_err(), &["wells.csv", "in the order of their names"]);
+    }
+}
+
+/// See `journal/bugs/planner/K35.md`.
+#[test]
+#[should_panic(expected = "the sorted files are accepted")]
+fn known_issue_files_that_are_sorted_alike_take_the_wrong_rows_without_positions() {
+    assert!(read_sorted_chain(12, 0, |row| row % 3).is_err(), "the sorted files are accepted");
+}
+
 #[test]
 fn a_row_beside_a_device_must_be_that_devices_row() {
     assert_equals_clean_file("recharge.csv", "row,recharge,node_id\n3,3.5,V-3\n1,1.5,\n2,2.5,V-2");

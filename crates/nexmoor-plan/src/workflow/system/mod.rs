@@ -15,7 +15,7 @@ use serde::Deserialize;
 
 use self::constant::{Constant, read_constant};
 use self::previous_rows::derive_wells;
-use self::row_order::{ROW_ORDER_REMEDY, are_couplings_unrelated_to_positions};
+use self::row_order::{ROW_ORDER_REMEDY, find_order_evidence};
 use self::wells::Wells;
 use super::WorkflowLines;
 use super::document::Document;
@@ -192,8 +192,10 @@ impl SystemReader<'_> {
         let positions =
             self.positions.iter().enumerate().filter(|(index, _)| !self.devices.is_repeater(*index));
         let positions = Vec::from_iter(positions.map(|(_, position)| *position));
-        if is_order_assumed && are_couplings_unrelated_to_positions(&matrix, &positions) {
-            return Err(refuse_order("the matrix then couples distant devices rather than nearby ones"));
+        if is_order_assumed
+            && let Some(evidence) = find_order_evidence(&matrix, pumps.get_names(), &positions)
+        {
+            return Err(refuse_order(evidence));
         }
         if let Some((name, column)) = &files.constant {
             let path = find_input_file(self.directory, name)?;

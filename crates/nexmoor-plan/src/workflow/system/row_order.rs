@@ -8,16 +8,22 @@ const MAX_SAMPLE_COUNT: usize = 256;
 /// How many standard deviations must separate the nearest possible couplings from random ones for any verdict.
 /// That takes about 25 devices. In a smaller mesh, a few long couplings between farms can dominate.
 const MIN_SEPARATION: f64 = 12.0;
+/// By how many standard deviations the order of the names must fit better than that of the file.
+const MIN_IMPROVEMENT: f64 = 4.0;
 
-/// Returns whether the devices of coupled rows are closer to being random pairs than to being nearest neighbors.
-///
-/// Groundwater flows between adjacent cells, so in the right order a row is coupled to nearby devices. The measure is
-/// the rank of a coupled device by distance, as a share of the devices, which no uneven density distorts.
-pub(super) fn are_couplings_unrelated_to_positions(matrix: &SparseMatrix, positions: &[[f32; 2]]) -> bool {
-    let device_count = positions.len();
-    if matrix.get_row_count() != device_count {
-        return false;
-    }
+/// The ranks of coupled devices by their distance, which no uneven density distorts. Groundwater flows between adjacent
+/// cells, so in the right order a row is coupled to nearby devices.
+struct CouplingRanks {
+    sum: f64,
+    /// The sum for nearest neighbors, and the mean and the standard deviation of that for random pairs.
+    nearest_sum: f64,
+    random_sum: f64,
+    deviation: f64,
+}
+
+/// Ranks the couplings if the device at the k-th of `positions` has row k.
+fn rank_couplings(matrix: &SparseMatrix, positions: &[[f32; 2]]) -> Option<CouplingRanks> {
+    let device_count = Some(positions.len()).filter(|count| *count == matrix.get_row_count())?;
     let (mut rank_sum, mut nearest_rank_sum, mut coupling_count) = (0, 0, 0);
     for row in (0..device_count).step_by(device_count.div_ceil(MAX_SAMPLE_COUNT)) {
         let [x, y] = positions[row];
@@ -33,7 +39,35 @@ pub(super) fn are_couplings_unrelated_to_positions(matrix: &SparseMatrix, positi
         }
     }
     let max_rank = device_count.saturating_sub(2) as f64;
-    let (nearest, random) = (nearest_rank_sum as f64, coupling_count as f64 * max_rank / 2.0);
-    let deviation = max_rank * (coupling_count as f64 / 12.0).sqrt();
-    random - nearest > MIN_SEPARATION * deviation && rank_sum as f64 > nearest.midpoint(random)
+    Some(CouplingRanks {
+        sum: rank_sum as f64,
+        nearest_sum: nearest_rank_sum as f64,
+        random_sum: coupling_count as f64 * max_rank / 2.0,
+        deviation: max_rank * (coupling_count as f64 / 12.0).sqrt(),
+    })
+}
+
+/// Returns a key by which `V-2` precedes `V-10`.
+fn build_name_key(name: &str) -> Vec<(usize, &[u8])> {
+    let runs = name.as_bytes().chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit());
+    runs.map(|run| (if run[0].is_ascii_digit() { run.len() } else { 0 }, run)).collect()
+}
+
+/// Returns what contradicts that the k-th of `names`, at the k-th of `positions`, has row k. The couplings may be closer to
+/// random pairs than to nearest neighbors. A small mesh or a mild sort shows only in the comparison with the order of the
+/// names, in which a file often begins.
+pub(super) fn find_order_evidence(
+    matrix: &SparseMatrix,
+    names: &[String],
+    positions: &[[f32; 2]],
+) -> Option<&'static str> {
+    let CouplingRanks { sum, nearest_sum, random_sum, deviation } = rank_couplings(matrix, positions)?;
+    if random_sum - nearest_sum > MIN_SEPARATION * deviation && sum > nearest_sum.midpoint(random_sum) {
+        return Some("the matrix then couples distant devices rather than nearby ones");
+    }
+    let mut devices = Vec::from_iter(names.iter().zip(positions));
+    devices.sort_by_cached_key(|(name, _)| build_name_key(name));
+    let sorted = rank_couplings(matrix, &Vec::from_iter(devices.into_iter().map(|(_, position)| *position)))?;
+    (sum - sorted.sum > MIN_IMPROVEMENT * deviation)
+        .then_some("the matrix fits the positions far better if the devices are in the order of their names")
 }
