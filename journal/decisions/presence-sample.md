@@ -63,4 +63,15 @@ That count [was then removed](../bugs/rounds/held_records_count_as_presence.md),
 
 While the quorum holds, an extra round's `absent` is that of the latest full poll (`known_issue_an_extra_round_lists_a_device_that_has_failed_since_the_full_poll_as_absent`). The inputs of those devices count either way.
 A device that fails on an idle link sends nothing, and neither does a healthy one, so only a poll of all devices can list it. That doubles the round, as the table shows. Waiting for the whole sample would do so only in meshes of up to 40, and is what `an_extra_round_needs_no_full_poll_while_the_quorum_is_connected` rules out.
+
+We later built that ([the patch](../../experiments/complete_presence_sample.patch)): a sample of all present devices requires every answer, and otherwise starts a full poll. `absent` was then right in the expected failure, and of the fault tests that we ran, only that test of the quorum failed.
+But a client then waits for the probes of a dead leaf, and for the poll. On 40 devices, with seed 1:
+
+| medium | no failure | one dead leaf | 13 dead leaves |
+| --- | --- | --- | --- |
+| `ideal` | 3.6 s | 10.1 s | 10.0 s |
+| `hopping` | 7.3 s | 24.2 s | 21.4 s |
+
+The guarantees say that nobody waits for an unreachable device, no value changes, and a larger mesh gains nothing. So the patch is not in the product.
+
 A cut within the validity of a poll goes unnoticed too. Starting the probes with a batch's notice could hide their time, and was not tried.

@@ -36,3 +36,5 @@ In one of 12 cycles of `streaming` with 1,000 devices, one link into a collectin
 In the remaining misses that we traced, the load had congested the radio, and the record spent 7 to 13 s in queues. The leader stops waiting before that, so that the other devices meet the deadline, and lists the device as present on its earlier reading of the window.
 Only that device's `is_input_outdated` shows it (`known_issue_a_further_reading_that_waits_in_a_queue_counts_or_its_device_is_absent`).
 Listing such devices as `absent` [has cost the quorum before](second_reading_lost.md#failed-attempt-every-provisional-record-needs-a-successor), so we did not try it again.
+
+No cheaper rule exists for that test. Until the delayed record arrives, every other device has the same bytes as if its device had taken a single reading. A round that lists it as `absent`, or waits for it, must therefore do so for every device without a record from after the window.
