@@ -228,13 +228,6 @@ impl Recorder {
         })
     }
 
-    /// As [`Self::open`], for a file from which nobody bills. The replicas do not count its reports as fetched.
-    pub fn open_temporary(path: &Path) -> Result<Self, LedgerError> {
-        let mut recorder = Self::open(path)?;
-        recorder.reports.is_temporary = true;
-        Ok(recorder)
-    }
-
     /// Reads the agent's report, and its manifest if that has changed.
     fn follow_agent(
         &mut self,
@@ -265,7 +258,8 @@ impl Recorder {
             }
         };
         self.first_cycle = list_retained_cycles(&manifest.mesh, &report).first().copied().unwrap_or_default();
-        self.oldest_cycle = self.first_cycle.saturating_sub(count_old_cycles(manifest.mesh.get_policy()));
+        self.oldest_cycle =
+            self.first_cycle.saturating_sub(count_old_cycles(manifest.mesh.get_policy(), self.first_cycle));
         self.used_cycles = self.used_cycles.split_off(&self.oldest_cycle);
         self.bound_cycles = self.bound_cycles.split_off(&self.oldest_cycle);
         self.roundless_cycles = self.roundless_cycles.split_off(&self.oldest_cycle);

@@ -32,7 +32,8 @@ const PREVIEW_PERIOD_COUNT: f64 = 2.0;
 /// since only that has the reports of a device that has failed or lost its disk.
 struct Preview {
     fetch: ReportFetch,
-    start_s: f64,
+    /// The Unix time from which `fetch` must have read every replica, before their backlog may compete with it.
+    end_s: f64,
     /// The first cycle of the backlog.
     skipped_cycle: u64,
     /// Whether the devices have been asked, so that the replicas' backlog is being fetched.
@@ -44,8 +45,6 @@ pub(crate) struct ReportRecorder {
     /// `None` until the ids of the file's recent reports have been read.
     fetch: Option<ReportFetch>,
     preview: Option<Preview>,
-    /// See [`Recorder::open_temporary`](crate::Recorder::open_temporary).
-    pub is_temporary: bool,
     history: HistoryFetch,
     /// What the file has been told last.
     progress: Option<FetchProgress>,
@@ -161,7 +160,6 @@ impl ReportRecorder {
             let Some(Ok(start_s)) = ledger.as_ref().map(Ledger::find_fetch_start) else { return Ok(()) };
             let Some(Ok(holders)) = ledger.as_ref().map(Ledger::read_lagging_holders) else { return Ok(()) };
             let mut fetch = ReportFetch::new(start_s.unwrap_or(now_s) - START_PERIOD_COUNT * period_s);
-            fetch.is_permanent = !self.is_temporary;
             fetch.restore_lagging_holders(holders);
             let ids = ledger.iter().flat_map(|ledger| ledger.list_format1_ids(first_cycle..u64::MAX));
             ids.flatten().for_each(|id| _ = fetch.mark_known(id));
@@ -171,7 +169,7 @@ impl ReportRecorder {
                 start_s.filter(|start_s| is_long(start_s) && is_fetch_slow(&manifest.mesh)).map(|start_s| {
                     Preview {
                         fetch: ReportFetch::new_preview(now_s - period_s),
-                        start_s: now_s,
+                        end_s: now_s + PREVIEW_PERIOD_COUNT * period_s,
                         skipped_cycle: find_first_cycle(
                             &manifest.mesh,
                             start_s - START_PERIOD_COUNT * period_s,
@@ -198,10 +196,10 @@ impl ReportRecorder {
         let has_backlog = self.history.has_backlog();
         let interval_s = if has_backlog { period_s } else { period_s / POLLS_PER_PERIOD };
         if let Some(preview) = &mut self.preview {
-            // The clocks may have been set back.
-            preview.start_s = preview.start_s.min(now_s);
-            preview.is_history_read |=
-                !has_backlog && preview.fetch.is_caught_up(preview.start_s + PREVIEW_PERIOD_COUNT * period_s);
+            let max_s = now_s + PREVIEW_PERIOD_COUNT * period_s;
+            // The upper limit covers clocks that have been set back.
+            preview.end_s = if has_backlog { preview.end_s.max(now_s) } else { preview.end_s }.min(max_s);
+            preview.is_history_read |= !has_backlog && preview.fetch.is_caught_up(preview.end_s);
             let reports =
                 preview.fetch.poll_reports(now_s, interval_s, &holders, is_stored, &mut poll_part)?;
             self.unverified_reports.extend(reports);

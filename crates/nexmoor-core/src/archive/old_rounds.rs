@@ -23,9 +23,10 @@ const MAX_LOADED_COUNT: usize = 32;
 /// The most requests that wait for a read. The senders of further ones turn to another member.
 const MAX_DEFERRED_COUNT: usize = 128;
 
-/// Returns how many cycles a member keeps on its disk, before those in its memory.
-pub fn count_old_cycles(policy: &Policy) -> u64 {
-    (MAX_ROUND_AGE.div_duration_f64(policy.period) as u64).clamp(1, MAX_FILE_COUNT)
+/// Returns how many cycles a member keeps on its disk, before `cycle` in its memory. They may have had another period.
+pub fn count_old_cycles(policy: &Policy, cycle: u64) -> u64 {
+    let (oldest_cycle, _) = policy.locate_cycle(policy.get_cycle_start(cycle).saturating_sub(MAX_ROUND_AGE));
+    cycle.saturating_sub(oldest_cycle).clamp(1, MAX_FILE_COUNT)
 }
 
 #[derive(Default)]
@@ -47,27 +48,31 @@ impl OldRounds {
     }
 
     /// Returns the write of the `parts` of `cycle`. It removes the files that exceed the limits, those farthest from `cycle`
-    /// first, since the clocks may have been wrong in either direction.
+    /// first, since the clocks may have been wrong in either direction. A longer file stays, since a restart may restore only
+    /// some parts of a cycle that has been written.
     pub fn build_write(
         &mut self,
         environment: &Environment,
         cycle: u64,
         parts: Vec<EncodedPart>,
-    ) -> ArchiveWrite {
+    ) -> Option<ArchiveWrite> {
         let bytes = Vec::from_iter(
             parts.into_iter().flat_map(|part| encode_entry(environment, &LogEntry::Part(part))),
         );
+        if self.file_sizes.get(&cycle) > Some(&bytes.len()) {
+            return None;
+        }
         self.loaded.clear();
         self.file_sizes.insert(cycle, bytes.len());
         let (max_count, mut removed_cycles) =
-            (count_old_cycles(environment.mesh.get_policy()) as usize, Vec::new());
+            (count_old_cycles(environment.mesh.get_policy(), cycle) as usize, Vec::new());
         while (self.file_sizes.len() > max_count || self.file_sizes.values().sum::<usize>() > MAX_FILE_BYTES)
             && let Some(farthest) = self.file_sizes.keys().copied().max_by_key(|other| other.abs_diff(cycle))
         {
             self.file_sizes.remove(&farthest);
             removed_cycles.push(farthest);
         }
-        ArchiveWrite::OldRound { cycle, bytes, removed_cycles }
+        Some(ArchiveWrite::OldRound { cycle, bytes, removed_cycles })
     }
 
     pub fn find_part(&self, key: PartKey) -> Option<&EncodedPart> {
@@ -118,5 +123,34 @@ impl OldRounds {
     /// Drops the deferred fetches, whose node ids belong to the previous manifest.
     pub fn drop_deferred_fetches(&mut self) {
         self.deferred_fetches.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last former cycle lasts until the first new one, which is 1,800 s here.
+    #[test]
+    fn a_longer_period_keeps_72_hours_of_the_former_cycles() {
+        let former = Policy { period: Duration::from_secs(300), ..Policy::default() };
+        let mut policy = Policy { period: Duration::from_secs(1800), ..Policy::default() };
+        policy.continue_schedule(&former, 2, former.get_cycle_start(6_000_000), false);
+        let first_cycle = policy.list_segments()[1].first_cycle;
+        assert_eq!(
+            [0, 2, 144].map(|offset| count_old_cycles(&policy, first_cycle + offset)),
+            [859, 849, 144]
+        );
+    }
+
+    #[test]
+    fn some_parts_of_a_cycle_do_not_replace_its_file() {
+        let (environment, mut rounds) = (Environment::for_ring(4), OldRounds::default());
+        let key = PartKey { cycle: 6_000_000, region: None };
+        let part = EncodedPart { key, bytes: Vec::from([1; 100]), phase_result_count: 1, is_final: true };
+        let writes = [2, 1, 3].map(|part_count| {
+            rounds.build_write(&environment, key.cycle, alloc::vec![part.clone(); part_count]).is_some()
+        });
+        assert_eq!(writes, [true, false, true]);
     }
 }

@@ -96,7 +96,7 @@ impl Archive {
         let parts =
             self.parts.iter().filter(|part| is_expired(part)).map(|part| part.content.clone()).collect();
         self.parts.retain(|part| !is_expired(part));
-        Some(self.old_rounds.build_write(environment, cycle, parts))
+        self.old_rounds.build_write(environment, cycle, parts)
     }
 
     /// Stores the parts of the binding rounds that have become complete or have been replaced, and the device's older entries.

@@ -8,7 +8,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use super::bundle::MAX_BATCH_COUNT;
-use super::replica::{INDEX_PAGE_LENGTH, IndexPage, PERMANENT_FLAG, TIME_CURSOR, encode_selection};
+use super::replica::{INDEX_PAGE_LENGTH, IndexPage, TIME_CURSOR, encode_selection};
 use super::{ReportId, SignedReport};
 use crate::archive::{PartStatus, RETENTION_TIME};
 use crate::crypto::decode_value;
@@ -109,8 +109,6 @@ pub struct ReportFetch {
     /// Whether no earlier recorder of this ledger has read the holders.
     is_first: bool,
     is_preview: bool,
-    /// Whether the caller keeps the reports for good, so that a holder need not hand over those that it has passed.
-    pub is_permanent: bool,
     known_ids: BTreeSet<ReportId>,
     /// `known_ids`, oldest first.
     known_order: VecDeque<ReportId>,
@@ -276,8 +274,7 @@ impl ReportFetch {
             return Ok(());
         }
         if matches!(holder.step, Step::ReadIndex) {
-            let cycle = holder.get_cursor(holder.request_s.unwrap_or_default(), self.is_preview)
-                | if self.is_permanent { PERMANENT_FLAG } else { 0 };
+            let cycle = holder.get_cursor(holder.request_s.unwrap_or_default(), self.is_preview);
             let key = PartKey { cycle, region: Some(PartKey::REPORT_INDEX_REGION) };
             decode_part(poll_part(key)?).into_iter().for_each(|page| holder.handle_index(unix_s, page));
             if let Step::ReadReports { page, .. } = &holder.step {

@@ -1,16 +1,15 @@
 //! The reports that this device holds for a recorder.
 //!
-//! Invariant: a report is dropped only for lack of space, oldest first, or once other devices or a recorder hold it.
+//! Invariant: a report is dropped only for lack of space, oldest first, or once other devices hold it. A reader's
+//! progress does not count, since a ledger may be restored from a backup.
 
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
-use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::standby::StandbyCopies;
 use super::{KeyPrefix, ReportId, SignedReport, format1};
-use crate::archive::RETENTION_TIME;
 use crate::crypto::{Digest, encode_value};
 use crate::time::Duration;
 use crate::{Instant, NodeId};
@@ -22,8 +21,6 @@ pub(super) const INDEX_PAGE_LENGTH: usize = 64;
 /// Added to a Unix time to request the [`IndexPage`] from the first report that has arrived since, and not from a serial
 /// number. A recorder that starts then lists only what it may lack.
 pub(super) const TIME_CURSOR: u64 = 1 << 40;
-/// Added to either by a reader that keeps every report which it passes, in a ledger that outlasts it.
-pub(super) const PERMANENT_FLAG: u64 = 1 << 41;
 /// The most acknowledgments that wait for a write. The senders of further reports repeat them.
 const MAX_ACKNOWLEDGMENT_COUNT: usize = 256;
 /// A recorder that keeps up fetches a report within this many periods.
@@ -83,8 +80,6 @@ pub(crate) struct Replica {
     serials: BTreeMap<ReportId, u32>,
     next_serial: u32,
     byte_count: usize,
-    /// The serial numbers that the readers with [`PERMANENT_FLAG`] have passed without skipping any.
-    fetched_serials: Range<u32>,
     /// The reports that have not been written, and the removals that have not.
     unsaved_ids: BTreeSet<ReportId>,
     unsaved_removals: Vec<ReportId>,
@@ -154,16 +149,6 @@ impl Replica {
         if let Some(serial) = self.serials.get(&id).copied() {
             self.remove_serial(serial);
             self.unsaved_removals.push(id);
-        }
-    }
-
-    /// Drops what is not worth a handover: the reports that a recorder has passed, unless another may still start and
-    /// record their cycles.
-    pub(super) fn remove_fetched_reports(&mut self, mesh_time: Duration) {
-        while let Some((_, held)) = self.reports.range(self.fetched_serials.clone()).next()
-            && held.arrival_s < mesh_time.saturating_sub(RETENTION_TIME).as_secs()
-        {
-            self.remove_report(held.id);
         }
     }
 
@@ -263,8 +248,7 @@ impl Replica {
     }
 
     /// Returns the page at `cursor`, which is a serial number or has [`TIME_CURSOR`], at `mesh_time` with this `period`.
-    pub fn read_index_page(&mut self, cursor: u64, (mesh_time, period): (Duration, Duration)) -> IndexPage {
-        let (is_permanent, cursor) = (cursor & PERMANENT_FLAG != 0, cursor & !PERMANENT_FLAG);
+    pub fn read_index_page(&self, cursor: u64, (mesh_time, period): (Duration, Duration)) -> IndexPage {
         let first_serial = match cursor.checked_sub(TIME_CURSOR) {
             Some(time_s) => {
                 let first = self.reports.iter().find(|(_, held)| held.arrival_s >= time_s);
@@ -272,15 +256,6 @@ impl Replica {
             }
             None => u32::try_from(cursor).unwrap_or(u32::MAX),
         };
-        if is_permanent {
-            // A reader passes at most a page between two requests, and a request by time passes nothing.
-            let (Range { start, end }, serial) =
-                (self.fetched_serials.clone(), first_serial.min(self.next_serial));
-            let max_serial =
-                end.saturating_add(if cursor < TIME_CURSOR { INDEX_PAGE_LENGTH as u32 } else { 0 });
-            self.fetched_serials =
-                if (start..=max_serial).contains(&serial) { start..serial } else { serial..serial };
-        }
         let (reports, overdue_s) = (
             self.reports.range(first_serial..),
             mesh_time.saturating_sub(period * OVERDUE_PERIOD_COUNT).as_secs(),

@@ -366,7 +366,6 @@ impl Deliveries {
             && !is_paused
             && runtime.environment.poll_deadline(Timer::DeliveryHandover, replication.next_handover_time)
         {
-            replica.remove_fetched_reports(runtime.environment.get_mesh_time());
             let reports = collect_chunk(replica.list_reports().cloned());
             replication.handover = (!reports.is_empty()).then(|| Transfer::new(reports, 0));
         }

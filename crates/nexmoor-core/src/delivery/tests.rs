@@ -536,34 +536,6 @@ fn a_restored_replica_lacks_what_it_has_handed_over_and_rewrites_the_reports_of_
 }
 
 #[test]
-fn a_handover_omits_only_old_reports_that_a_recorder_has_passed() {
-    let mut replica = create_replica(0, 0..5);
-    replica.read_index_page(3 | replica::PERMANENT_FLAG, (Duration::ZERO, PERIOD));
-    let counts = [RETENTION_TIME, RETENTION_TIME * 2].map(|time| {
-        replica.remove_fetched_reports(time);
-        replica.list_reports().count()
-    });
-    assert_eq!(counts, [5, 2]);
-}
-
-/// A dashboard reads all five old reports, or a new ledger starts after them. Each then reads a new report.
-#[test]
-fn a_handover_keeps_the_reports_that_only_a_dashboard_has_read_or_a_new_ledger_has_skipped() {
-    let (now, mut counts) = (RETENTION_TIME * 3, Vec::new());
-    for (start, is_permanent) in [(Duration::ZERO, false), (now, true), (Duration::ZERO, true)] {
-        let (mut replicas, mut fetch) = ([create_replica(0, 0..5)], ReportFetch::new(start.as_secs_f64()));
-        fetch.is_permanent = is_permanent;
-        replicas[0].insert_report(now, DEVICE, create_report(1, 5));
-        for delay_s in [0.0, 1.0] {
-            fetch_reports(&mut fetch, now.as_secs_f64() + delay_s, &mut replicas, false);
-        }
-        replicas[0].remove_fetched_reports(now);
-        counts.push(replicas[0].list_reports().count());
-    }
-    assert_eq!(counts, [6, 6, 1]);
-}
-
-#[test]
 fn an_acknowledgment_is_due_only_after_the_write_of_its_report() {
     let mut replica = create_replica(0, 0..1);
     replica.queue_acknowledgment(NodeId(1), Digest::default());

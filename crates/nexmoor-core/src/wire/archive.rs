@@ -19,8 +19,7 @@ impl PartKey {
     /// The `region` that names a recent manifest, whose version is in `cycle`. An agent serves it only to its own clients.
     pub const MANIFEST_REGION: ZoneId = ZoneId(u32::MAX - 1);
     /// The `region` that names a page of the asked holder's delivery reports, from the serial number in `cycle` on.
-    /// From 2^40 on, `cycle` is that plus the Unix time from which the reports have arrived. Bit 41 states that the reader keeps
-    /// every report which it passes.
+    /// From 2^40 on, `cycle` is that plus the Unix time from which the reports have arrived.
     pub const REPORT_INDEX_REGION: ZoneId = ZoneId(u32::MAX - 3);
     /// The `region` that names some of those reports. The upper half of `cycle` is a serial number, and the lower half a
     /// bit mask of the offsets from it.

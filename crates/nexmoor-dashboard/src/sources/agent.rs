@@ -47,7 +47,7 @@ fn advance_recorder(
         // Another mesh has been started at the agent's address.
         Ok(Some(RecorderEvent::VersionReissued { .. })) | Err(LedgerError::OtherMesh(_)) => {
             std::fs::remove_file(path)?;
-            *recorder = Recorder::open_temporary(path)?;
+            *recorder = Recorder::open(path)?;
             return Ok(());
         }
         result => return result.map(drop),
@@ -152,8 +152,7 @@ impl AttachedAgent {
     pub fn new(client: Client, registry: Registry) -> Result<Self, DashboardError> {
         let directory = tempfile::Builder::new().prefix("nexmoor-dashboard-").tempdir()?;
         let (path, recorder_error) = (directory.path().join("ledger.sqlite"), Arc::default());
-        let (recorder, source) =
-            ((Recorder::open_temporary(&path)?, path.clone()), AgentSource::new(client.clone())?);
+        let (recorder, source) = ((Recorder::open(&path)?, path.clone()), AgentSource::new(client.clone())?);
         let (shared_error, reader) =
             (Arc::downgrade(&recorder_error), LedgerReader::open(&path, registry.clone())?);
         std::thread::Builder::new()

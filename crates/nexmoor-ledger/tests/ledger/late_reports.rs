@@ -115,6 +115,19 @@ fn a_report_that_is_repeated_on_an_empty_disk_with_a_wrong_age_is_billed_once() 
     }
 }
 
+#[test]
+#[should_panic(expected = "the water is billed twice")]
+fn known_issue_a_report_that_is_repeated_after_32_further_claims_with_a_wrong_age_is_billed_twice() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 1, 20.0), 1).unwrap(), TemporaryLedger::new());
+    (0..33).for_each(|cycle| {
+        _ = deliver_water(&mut simulation, VALVE, 20.0 * f64::from(cycle) + 15.0, Some(0.5))
+    });
+    simulation.report_delivery(VALVE, "at 15", 0.5, NOW).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 660.0, 699.0);
+    assert_eq!(sum_volumes(&file).delivered, 16.5, "the water is billed twice");
+}
+
 /// The replacement has the valve's name and another key. It gets the repetition with a right age, or with a wrong one.
 #[test]
 fn a_report_that_is_repeated_to_the_replacement_of_its_device_is_billed_once() {
@@ -250,6 +263,30 @@ fn a_report_that_a_cut_off_replica_has_held_for_hours_reaches_a_restarted_record
     let report =
         export_csv(&mut new_file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
     assert_eq!([sum_volumes(&file).delivered, report.earlier_volume], [1.5; 2]);
+}
+
+/// The valve delivers after a backup of the ledger, and fails. Two hours later, a plan replaces it and retires the replicas of
+/// that report. The recorder has read them meanwhile, as a dashboard might.
+#[test]
+fn a_report_that_a_reader_has_passed_outlasts_its_replicas_and_reaches_a_restored_ledger() {
+    let scenario = build_short_scenario(20, 1, 600.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 30.0);
+    let (backup, holders) =
+        (file.copy_and_alter(""), simulation.get_agent(NodeId(0)).unwrap().list_report_holders());
+    let valve = (1..20).map(NodeId).find(|node| !holders.contains(node)).unwrap();
+    deliver_water(&mut simulation, valve, 30.0, Some(1.5));
+    simulation.inject_fault(&Fault::new(FaultKind::Crash, [valve.0], 500.0, Fault::NEVER_S)).unwrap();
+    record_interval(&mut simulation, &file, 7300.0, 7500.0);
+    assert_eq!(sum_volumes(&file).delivered, 1.5);
+    let has_reports = |node: &&NodeId| simulation.get_agent(**node).unwrap().count_replica_bytes() > 0;
+    let replaced =
+        Vec::from_iter(holders.iter().filter(has_reports).chain([&valve]).map(|node| node.0.to_string()));
+    assert!(!replaced.contains(&"0".into()), "the recorder's device is among {replaced:?}");
+    simulation.plan_update(&scenario.deployment, &replaced).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    record_interval(&mut simulation, &backup, 8500.0, 8700.0);
+    assert_eq!((simulation.get_manifest_version(NodeId(0)), sum_volumes(&backup).delivered), (2, 1.5));
 }
 
 /// Records until `end_s`, while no holder supplies a round that binds a cycle from the second to the fifth, or a history.

@@ -519,6 +519,25 @@ fn outage_water_under_a_right_clock_keeps_its_cycle_although_the_mesh_returns_wi
     }
 }
 
+/// As the previous test, but the valve's system is off while the mesh time steps forward to the true one.
+#[test]
+#[should_panic(expected = "the water is misdated")]
+fn known_issue_outage_water_stays_moved_if_its_device_is_off_while_the_mesh_time_steps_forward() {
+    let scenario = build_short_scenario(9, 20, 60.0)
+        .add_fault(FaultKind::Crash, 0..8, 40.0, 200.0)
+        .add_fault(FaultKind::ClockJump { offset_s: -86_400.0 }, 0..8, 100.0, 500.0)
+        .add_fault(FaultKind::Crash, [VALVE.0], 70.0, 71.0)
+        .add_fault(FaultKind::Crash, [VALVE.0], 450.0, 600.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 39.0);
+    simulation.run_until(100.0);
+    simulation.report_delivery(VALVE, "outage", 0.5, NOW).unwrap().unwrap();
+    simulation.run_until(700.0);
+    record_until(&mut simulation, &mut file.create_recorder(), 850.0);
+    let devices = file.open_ledger().read_unrecorded_cycle(simulation.get_first_cycle() + 1).unwrap();
+    assert_eq!(devices.len(), 1, "the water is misdated");
+}
+
 #[test]
 fn outage_water_under_a_clock_that_is_ahead_or_provably_behind_is_billed_in_its_true_cycle_after_a_restart() {
     for offset_s in [65.0, 360.0, 86_400.0, -86_400.0] {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_ledger::{CycleRow, RecorderEvent};
+use nexmoor_ledger::{CycleRow, RecorderEvent, Verification};
 use nexmoor_plan::KeyRole;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
@@ -98,12 +98,11 @@ fn a_round_that_a_rotation_of_the_operator_key_leaves_unfinished_is_recorded() {
     assert!(rows.last().unwrap().manifest_version > 1, "{rows:?}");
 }
 
-/// All devices restart in cycle 1 without their links, and get the epoch in cycle 3. No round confirms their boots before that.
-#[test]
-fn the_cycles_between_a_power_failure_and_an_epoch_are_known_to_have_no_result() {
+/// All devices are off from 100 s until `restart_s`, start without their links, and get the epoch in cycle 3. No round confirms their boots before that.
+fn verify_epoch_after_power_failure(restart_s: f64) -> Verification {
     let sides = (0..9).map(|node| vec![NodeId(node)]).collect();
     let scenario = build_short_scenario(9, 10, 60.0)
-        .add_fault(FaultKind::Crash, 0..9, 100.0, 101.0)
+        .add_fault(FaultKind::Crash, 0..9, 100.0, restart_s)
         .add_fault(FaultKind::Partition { sides, one_way: false }, [], 100.0, 270.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     record_interval(&mut simulation, &file, 0.0, 99.0);
@@ -117,8 +116,19 @@ fn the_cycles_between_a_power_failure_and_an_epoch_are_known_to_have_no_result()
     let events =
         SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 599.0);
     assert!(events.iter().all(|(_, event)| !matches!(event, RecorderEvent::Delayed { .. })), "{events:?}");
-    let verification = file.verify_against(&simulation).unwrap();
+    file.verify_against(&simulation).unwrap()
+}
+
+#[test]
+fn the_cycles_between_a_power_failure_and_an_epoch_are_known_to_have_no_result() {
+    let verification = verify_epoch_after_power_failure(101.0);
     assert!(verification.gaps.is_empty() && !verification.gaps_without_result.is_empty(), "{verification:?}");
+}
+
+#[test]
+#[should_panic(expected = "a cycle counts as not recorded")]
+fn known_issue_a_cycle_that_no_quorum_has_run_through_before_an_epoch_counts_as_not_recorded() {
+    assert!(verify_epoch_after_power_failure(190.0).gaps.is_empty(), "a cycle counts as not recorded");
 }
 
 /// The valve claims cycle 0, and the switch ends the round of cycle 2. The valve may fail in that cycle, after which nothing
