@@ -8,6 +8,8 @@
 | It was cut off while the command was decided. | Its first reading after the cut counted until the next one. |
 | It is weak, under `weak_nodes = "always_partial"`. | It never settles a mean, so the command had no effect at all. |
 
+Two model testers found three more triggers on real agents: a device that was off during the command (`ignored_reading_counts_after_outage`), a replaced device, and a disk of f040e541, which has no stored mean (`ignored_input_across_switch`). All three pass with the fix.
+
 **Cause.** Only the device enforced the command, from a list and a mean that it may lack.
 
 | option | verdict |
