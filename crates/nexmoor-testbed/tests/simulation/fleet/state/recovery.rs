@@ -585,11 +585,9 @@ fn run_until_estimate(deployment: &Deployment, last_cycle: usize) -> Run {
         "the state since Unix time {} is an estimate; set it, or plan with --accept-loss exact_state",
         exact_end.as_secs()
     );
-    assert_eq!(
-        (answers[BALANCE].reason, &answers[BALANCE].detail),
-        (Some(Reason::StateLost), &Some(expected))
-    );
-    assert!(answers.iter().all(|answer| answer.reason.is_some()));
+    for answer in answers {
+        assert_eq!((answer.reason, answer.detail.as_ref()), (Some(Reason::StateLost), Some(&expected)));
+    }
     run
 }
 
