@@ -15,4 +15,4 @@ A full run of the tests found it, after two changes had met: `a_late_shard_leave
 
 The rule gives these two meshes 4.4 and 3.75 s. One crossing without the lower bound was tried first, and was too short for the smaller one.
 
-**Tests.** The one above, and `only_the_first_cycle_waits_past_the_usual_cutoff_for_the_last_batch_of_a_shard` for the cutoff itself. The last column held only for the test's seed: a lost batch is repeated after about 7 s and then after the cutoff, so 9 of 10 seeds listed absent devices.
+**Tests.** The one above, and `only_the_first_cycle_waits_past_the_usual_cutoff_for_the_last_batch_of_a_shard` for the cutoff itself. The last column held only for the test's seed: a lost batch is repeated after about 7 s and then after the cutoff, so 9 of 10 seeds listed absent devices. That is [fixed](repetition_misses_first_cutoff.md) since.

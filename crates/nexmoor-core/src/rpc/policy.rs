@@ -1,5 +1,6 @@
 //! When a call is repeated, and when it turns to another recipient.
 
+use crate::Instant;
 use crate::time::Duration;
 
 /// The retry rules of one call. They are fixed when the call starts, so that a caller can only report events.
@@ -17,6 +18,8 @@ pub(crate) struct RetryPolicy {
     pub prompt_timeout_count: u32,
     /// The backoff ends at this timeout. A longer first timeout is kept.
     pub max_backoff: Duration,
+    /// A later copy would miss a cutoff of its recipient. So a timeout expires then, unless the latest copy may still be on its way.
+    pub last_attempt_time: Instant,
     /// Whether the backoff outlasts a new cycle and the recovery of a link.
     pub keeps_backoff: bool,
     /// Whether the call belongs to a lease. It ends after few timeouts, so each avoids the route's relays at once, and no
@@ -41,6 +44,7 @@ impl RetryPolicy {
         max_repetition_count: u32::MAX,
         prompt_timeout_count: 0,
         max_backoff: Duration::MAX,
+        last_attempt_time: Instant::NEVER,
         keeps_backoff: false,
         is_lease: false,
         is_paced: false,

@@ -101,7 +101,10 @@ impl RetryTimer {
         let base_timeout = transit_time + self.policy.response_time;
         let backoff = base_timeout * (1 << (self.backoff_count / 2).min(MAX_DOUBLING_COUNT));
         let timeout = backoff.min(self.policy.max_backoff).max(base_timeout);
-        let deadline = now + timeout + draw_jitter(timeout / 4);
+        let mut deadline = now + timeout + draw_jitter(timeout / 4);
+        if now + transit_time / 2 <= self.policy.last_attempt_time {
+            deadline = deadline.min(self.policy.last_attempt_time);
+        }
         self.attempt = Some(Attempt { send_time: now, base_deadline: now + base_timeout, deadline });
     }
 

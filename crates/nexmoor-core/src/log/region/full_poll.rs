@@ -360,11 +360,7 @@ impl FullPoll {
                 cutoffs.records * 7 / 16
             }
             _ if absent_count > MIN_DEGRADED_COUNT => cutoffs.degraded_records,
-            // First records are five times as long, which costs time at every hop, and a device that the batch leaves out has
-            // no earlier input to count.
-            _ if awaits_late_sources(mesh, context.latest) => {
-                cutoffs.records + (timing.get_crossing_time() * 2).clamp(cutoffs.records / 2, cutoffs.records)
-            }
+            _ if awaits_late_sources(mesh, context.latest) => cutoffs.first_records,
             _ => cutoffs.records,
         };
         limit.min(self.end + min_wait + deadline * awaited_count / (heard_count + awaited_count).max(1))

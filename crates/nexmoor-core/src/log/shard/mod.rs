@@ -323,9 +323,21 @@ impl ShardMember {
         }
     }
 
+    /// Returns by when a batch must leave to meet its region's cutoff, if no cycle is bound by the `latest` outcome. Only that
+    /// cutoff leaves the time for a second repetition.
+    fn find_last_attempt_time(&self, runtime: &Runtime, latest: Option<&RoundHeader>) -> Option<Instant> {
+        latest.and_then(RoundHeader::get_latest_binding_cycle).is_none().then_some(())?;
+        let (timing, deadline) = (runtime.environment.timing, runtime.environment.mesh.get_policy().deadline);
+        let cutoff = timing.compute_cutoffs(deadline, Duration::ZERO).first_records;
+        Some(
+            self.collector.get_poll()?.times.earliest_end
+                + cutoff.saturating_sub(timing.get_crossing_time() / 2),
+        )
+    }
+
     /// Sends each certified batch until a storing member confirms it, or its cycle has ended. One that answers a poll is sent once
     /// to each member that comes to lead.
-    fn deliver_batches(&mut self, runtime: &mut Runtime) {
+    fn deliver_batches(&mut self, runtime: &mut Runtime, latest: Option<&RoundHeader>) {
         let mut finished = Vec::new();
         for held @ Unconfirmed { draft, chunk, .. } in self.collector.get_unconfirmed() {
             let parents = list_parents(runtime, self.shard);
@@ -333,7 +345,9 @@ impl ShardMember {
                 Some(_) => RetryPolicy::ONCE,
                 None => {
                     let response_time = get_confirmation_delay(&runtime.environment);
-                    RetryPolicy { response_time, ..RetryPolicy::DEFAULT }
+                    let last_attempt_time =
+                        self.find_last_attempt_time(runtime, latest).unwrap_or(Instant::NEVER);
+                    RetryPolicy { response_time, last_attempt_time, ..RetryPolicy::DEFAULT }
                 }
             };
             let topic = Topic::ShardBatch(chunk.digest, held.polled_round.is_none());
@@ -487,6 +501,6 @@ impl ShardMember {
         self.poll_devices(runtime);
         self.certify_draft(runtime, threshold);
         self.copy_batches(runtime);
-        self.deliver_batches(runtime);
+        self.deliver_batches(runtime, latest.map(|(_, header)| header));
     }
 }

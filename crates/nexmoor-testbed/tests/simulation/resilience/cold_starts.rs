@@ -89,30 +89,23 @@ fn the_forecasts_reach_the_successor_of_a_dead_proposer() {
     assert!(!items.iter().any(|item| matches!(item, Item::Aggregate(_))));
 }
 
-/// Loses the batches of one shard in `cycle` until its region has closed its own, and returns how long after the window that is.
-fn measure_cutoff_s(cycle: u32) -> f64 {
-    let mut simulation = Simulation::new(&create_scenario(2), 1).unwrap();
-    let (mesh, window_end_s) = (simulation.get_mesh().clone(), f64::from(cycle) * PERIOD_S + WINDOW_S);
-    let shard = mesh.get_shards()[0];
-    let region = mesh.get_node_region(mesh.get_zone_nodes(shard)[0]);
-    simulation.run_until(window_end_s);
-    let is_closed = Arc::new(Mutex::new(false));
-    let shared = is_closed.clone();
-    drop_items(&mut simulation, move |item| {
-        *shared.lock().unwrap() |= matches!(item, Item::Batch(batch, _) if batch.content.region == region);
-        matches!(item, Item::ShardBatch { batch, .. } if batch.header.shard == shard)
-    });
-    assert!(simulation.wait_until(SETTLE_S, |_| *is_closed.lock().unwrap()));
-    let cutoff_s = simulation.get_time_s() - window_end_s;
-    clear_edits(&mut simulation);
-    let node = *mesh.get_zone_nodes(mesh.get_shards()[mesh.get_shards().len() - 1]).last().unwrap();
-    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, node)));
-    assert!(!simulation.get_agent(node).unwrap().get_binding_answers()[0].absent.is_empty(), "cycle {cycle}");
-    cutoff_s
-}
-
 #[test]
 fn only_the_first_cycle_waits_past_the_usual_cutoff_for_the_last_batch_of_a_shard() {
-    let [first_s, later_s] = [0, 1].map(measure_cutoff_s);
-    assert!(first_s > 10.0 && first_s > later_s + 2.0, "the cutoffs are {first_s:.1} s and {later_s:.1} s");
+    for (cycle, expects_absent) in [(0, false), (1, true)] {
+        let mut simulation = Simulation::new(&create_scenario(2), 1).unwrap();
+        let (shard, window_end_s) =
+            (simulation.get_mesh().get_shards()[0], f64::from(cycle) * PERIOD_S + WINDOW_S);
+        let mesh = simulation.get_mesh().clone();
+        simulation.run_until(window_end_s);
+        drop_items(
+            &mut simulation,
+            move |item| matches!(item, Item::ShardBatch { batch, .. } if batch.header.shard == shard),
+        );
+        simulation.run_until(window_end_s + 10.0);
+        clear_edits(&mut simulation);
+        let node = *mesh.get_zone_nodes(mesh.get_shards()[mesh.get_shards().len() - 1]).last().unwrap();
+        assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, node)));
+        let absent = &simulation.get_agent(node).unwrap().get_binding_answers()[0].absent;
+        assert_eq!(!absent.is_empty(), expects_absent, "cycle {cycle}: {absent:?}");
+    }
 }
