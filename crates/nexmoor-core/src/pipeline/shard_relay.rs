@@ -1,6 +1,6 @@
 //! The way of an outcome through a collecting leader, which passes each piece on to the devices of its shard.
 //!
-//! The short tags are 40% of a part, and the leader has the records that they hash. So the storing site omits them, and the
+//! The tags are 40 to 50% of a part, and the leader has the records that they hash. So the storing site omits them, and the
 //! leader computes them again. The signatures cover the restored part, so a wrong tag only makes the part invalid.
 
 use alloc::collections::{BTreeMap, VecDeque};
@@ -33,15 +33,15 @@ impl LedBatches {
     }
 }
 
-/// Returns the short tag in `outcome` of each device's last record in `batches`.
-fn predict_tags(outcome: &Outcome, batches: &[&ShardBatch]) -> BTreeMap<NodeId, EntryTag> {
+/// Returns the entry that each device's last record in `batches` yields.
+fn index_entries<'a>(batches: &[&'a ShardBatch]) -> BTreeMap<NodeId, TaggedEntry<'a>> {
     let records = batches.iter().flat_map(|batch| &batch.records);
     let entries = records.map(|record| TaggedEntry {
         node: record.node,
         record_version: record.record_version,
         input: record.input.as_ref(),
     });
-    entries.map(|entry| (entry.node, entry.predict_short_tag(&outcome.header))).collect()
+    entries.map(|entry| (entry.node, entry)).collect()
 }
 
 /// Returns each device of the part of `outcome` with its field.
@@ -54,26 +54,30 @@ fn list_fields(mesh: &Mesh, outcome: &Outcome) -> Option<Vec<(NodeId, TagField)>
 /// batches that the leader needs to restore them.
 pub(super) fn omit_tags(mesh: &Mesh, outcome: &mut Outcome, batches: &[&ShardBatch]) -> Vec<BatchIdPrefix> {
     let Some(fields) = list_fields(mesh, outcome) else { return Vec::new() };
-    let is_predicted = |tags: &BTreeMap<NodeId, EntryTag>, (node, field): &(NodeId, TagField)| {
-        tags.get(node).is_some_and(|tag| TagField::Stated(*tag) == *field)
+    let header = outcome.header.clone();
+    let derive_field = |entries: &BTreeMap<NodeId, TaggedEntry<'_>>, (node, field): &(NodeId, TagField)| {
+        let is_long = matches!(field, TagField::Stated(EntryTag::Long(_)));
+        (TagField::Stated(entries.get(node)?.predict_tag(&header, is_long)) == *field)
+            .then_some(TagField::Derived { is_long })
     };
     let mut batches = batches[batches.len().saturating_sub(MAX_BATCH_COUNT / 2)..].to_vec();
     batches.retain(|batch| {
-        let tags = predict_tags(outcome, &[batch]);
-        fields.iter().any(|field| is_predicted(&tags, field))
+        let entries = index_entries(&[batch]);
+        fields.iter().any(|field| derive_field(&entries, field).is_some())
     });
-    let tags = predict_tags(outcome, &batches);
-    let omit_tag =
-        |field: &(NodeId, TagField)| if is_predicted(&tags, field) { TagField::Derived } else { field.1 };
-    outcome.part.entry_tags = fields.iter().map(omit_tag).collect();
+    let entries = index_entries(&batches);
+    outcome.part.entry_tags =
+        fields.iter().map(|field| derive_field(&entries, field).unwrap_or(field.1)).collect();
     batches.iter().map(|batch| batch.get_digest(mesh).to_prefix()).collect()
 }
 
 /// Reverses [`omit_tags`].
 fn restore_tags(mesh: &Mesh, outcome: &mut Outcome, batches: &[&ShardBatch]) -> Option<()> {
-    let tags = predict_tags(outcome, batches);
+    let entries = index_entries(batches);
     let restore_tag = |(node, field)| match field {
-        TagField::Derived => tags.get(&node).copied().map(TagField::Stated),
+        TagField::Derived { is_long } => {
+            Some(entries.get(&node)?.predict_tag(&outcome.header, is_long).into())
+        }
         _ => Some(field),
     };
     outcome.part.entry_tags =

@@ -50,9 +50,13 @@ impl TaggedEntry<'_> {
         (is_counted == self.is_counted_by(header)).then(|| self.compute_short_code(header, is_counted))
     }
 
-    /// Returns the short tag if no set of the membership lists the device. It reads only [`RoundHeader::inputs`] of `header`.
-    pub fn predict_short_tag(self, header: &RoundHeader) -> EntryTag {
-        self.compute_short_code(header, self.input.is_some_and(|input| input.reading.values.is_some()))
+    /// Returns the tag if no set of the membership lists the device. It reads only [`RoundHeader::inputs`] of `header`.
+    pub fn predict_tag(self, header: &RoundHeader, is_long: bool) -> EntryTag {
+        let is_counted = self.input.is_some_and(|input| input.reading.values.is_some());
+        match is_long {
+            true => self.compute_long_tag(header, is_counted),
+            false => self.compute_short_code(header, is_counted),
+        }
     }
 
     fn compute_short_code(self, header: &RoundHeader, is_counted: bool) -> EntryTag {
@@ -86,8 +90,11 @@ pub enum TagField {
     /// No tag: the entry has had its input in every table from this round on, and the header implies whether that counts. All
     /// such fields of a part have the same round.
     UnchangedSince(Round),
-    /// A short tag that the collecting leader computes from its shard batches. No certified part has this field.
-    Derived,
+    /// A tag that the collecting leader computes from its shard batches. No certified part has this field.
+    Derived {
+        /// Whether it is an [`EntryTag::Long`].
+        is_long: bool,
+    },
 }
 
 /// The [`TagField`]s of consecutive devices.
@@ -101,10 +108,11 @@ pub struct EntryTags {
     base_round: Round,
 }
 
-const DERIVED_CODE: u64 = 0;
+const DERIVED_SHORT_CODE: u64 = 0;
 const LONG_CODE: u64 = 1;
 const SHORT_CODE: u64 = 2;
 const UNCHANGED_CODE: u64 = 3;
+const DERIVED_LONG_CODE: u64 = 4;
 
 impl From<EntryTag> for TagField {
     fn from(tag: EntryTag) -> Self {
@@ -129,7 +137,8 @@ impl<T: Into<TagField>> FromIterator<T> for EntryTags {
                     encoded.base_round = round;
                     UNCHANGED_CODE
                 }
-                TagField::Derived => DERIVED_CODE,
+                TagField::Derived { is_long: false } => DERIVED_SHORT_CODE,
+                TagField::Derived { is_long: true } => DERIVED_LONG_CODE,
             });
         }
         encode_integers(&codes, &mut encoded.variants);
@@ -145,7 +154,8 @@ impl EntryTags {
             SHORT_CODE => Some(TagField::Stated(EntryTag::Short(u32::from_le_bytes(*short_tags.next()?)))),
             LONG_CODE => Some(TagField::Stated(EntryTag::Long(*long_tags.next()?))),
             UNCHANGED_CODE => Some(TagField::UnchangedSince(self.base_round)),
-            DERIVED_CODE => Some(TagField::Derived),
+            DERIVED_SHORT_CODE => Some(TagField::Derived { is_long: false }),
+            DERIVED_LONG_CODE => Some(TagField::Derived { is_long: true }),
             _ => None,
         };
         decode_integers(count, &mut &self.variants[..])?.into_iter().map(decode_field).collect()
@@ -183,7 +193,11 @@ mod tests {
 
     #[test]
     fn a_field_without_a_tag_takes_at_most_2_bits() {
-        for field in [TagField::Derived, TagField::UnchangedSince(Round(7))] {
+        for field in [
+            TagField::Derived { is_long: false },
+            TagField::Derived { is_long: true },
+            TagField::UnchangedSince(Round(7)),
+        ] {
             let mut fields = alloc::vec![field; 60];
             fields[9] = TagField::Stated(EntryTag::Long([1; 6]));
             let encoded = EntryTags::from_iter(fields.iter().copied());

@@ -140,9 +140,32 @@ fn a_site_sends_no_short_tags_and_one_copy_of_its_signatures() {
     let (mesh, items) = (simulation.get_mesh().clone(), record_items(&mut simulation, is_for_relay_or_fetch));
     assert_binding_total(&mut simulation, SETTLE_S, None);
     let items = items.lock().unwrap();
-    assert_eq!(list_tag_fields(&mesh, &items), vec![TagField::Derived; mesh.get_node_count()]);
+    assert_eq!(
+        list_tag_fields(&mesh, &items),
+        vec![TagField::Derived { is_long: false }; mesh.get_node_count()]
+    );
     let is_part = |item: &&Item| matches!(item, Item::OutcomePiece(OutcomePiece { outcome: Some(_), .. }));
     assert_eq!(items.len() - items.iter().filter(is_part).count(), mesh.get_regions().len());
+}
+
+#[test]
+fn a_site_sends_no_long_tags_for_new_boots() {
+    let mut scenario = create_shards();
+    scenario.deployment.workflow.stages.truncate(1);
+    let mut simulation = start_settled_mesh(&scenario);
+    let mesh = simulation.get_mesh().clone();
+    let outage_s = PERIOD_S + WINDOW_S - mesh.get_round_time().as_secs_f64() - simulation.get_time_s();
+    inject_fault(&mut simulation, FaultKind::Crash, &Vec::from_iter(mesh.get_nodes()), outage_s);
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    let items = record_items(&mut simulation, is_for_relay_or_fetch);
+    simulation.run_for(SETTLE_S);
+    let fields = list_tag_fields(&mesh, &items.lock().unwrap());
+    let derived_count = fields.iter().filter(|field| **field == TagField::Derived { is_long: true }).count();
+    assert!(
+        derived_count * 10 >= mesh.get_node_count() * 9,
+        "derived_count {derived_count} of {}",
+        fields.len()
+    );
 }
 
 #[test]
