@@ -2,12 +2,14 @@
 //!
 //! A site waits for its farthest source and then sends to its parent, so it lies where the sum of both delays is least.
 //! The first delay counts for more, since a site receives more than it sends. `journal/decisions/site-placement.md` has the
-//! measurements.
+//! measurements. In a mesh of many regions, the sites then move to where their flows share [few relays](super::relay_loads).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nexmoor_core::manifest::PathSearch;
+use nexmoor_core::manifest::{Medium, PathSearch};
 use nexmoor_core::{Mesh, NodeId, ZoneId};
+
+use super::relay_loads::{Flow, RelayLoads};
 
 /// How many mutually distant devices stand for the edge of a zone.
 const LANDMARK_COUNT: usize = 8;
@@ -35,6 +37,14 @@ const COUNCIL_WEIGHT: f64 = 1.5;
 /// An anchor pays [`PENALTY_PER_HOP`] for each hop by which it is nearer than this to an earlier one.
 const PENALTY_RANGE_HOPS: u64 = 4;
 const PENALTY_PER_HOP: f64 = 1.5;
+/// The flows of fewer regions reach the root from different sides.
+const MIN_CONTENDING_REGION_COUNT: usize = 3;
+/// How often each region's sites are selected again, given the flows of all others.
+const CONTENTION_PASS_COUNT: usize = 2;
+/// How many of the candidates with the least delay are compared by their flows.
+const CONTENTION_CANDIDATE_COUNT: usize = 100;
+/// The hops that a storing anchor pays for each unit of [`RelayLoads::compute_added_contention`].
+const HOPS_PER_CONTENTION: f64 = 0.03;
 
 /// Returns the delay in microseconds from `source` to each device that is no farther than the last of `targets`.
 fn compute_delays(mesh: &Mesh, source: NodeId, targets: &BTreeSet<NodeId>) -> BTreeMap<NodeId, u64> {
@@ -112,23 +122,51 @@ struct AnchorSearch<'a> {
     hop_us: f64,
     /// For each device, the hops that an anchor there pays for sharing the air with earlier ones.
     penalties: Vec<f64>,
+    /// The flows of the selected sites, once those count.
+    loads: Option<RelayLoads<'a>>,
 }
 
 impl AnchorSearch<'_> {
-    /// Returns the candidate with the least delay in microseconds and the least penalty, and penalizes its surroundings.
-    fn select_anchor(&mut self, candidates: impl Iterator<Item = (NodeId, f64)>) -> Option<NodeId> {
-        let compute_cost = |(node, delay_us): (NodeId, f64)| {
-            let hop_count = self.penalties[node.to_index()]
-                + compute_lacking_hops(self.mesh, node)
-                + compute_loss_hops(self.mesh, node);
-            ((delay_us + hop_count * self.hop_us) as u64, node)
-        };
-        let (_, anchor) = candidates.map(compute_cost).min()?;
+    /// Returns the key by which a candidate with its delay in microseconds is ranked.
+    fn compute_rank(&self, (node, delay_us): (NodeId, f64)) -> (u64, NodeId) {
+        let hop_count = self.penalties[node.to_index()]
+            + compute_lacking_hops(self.mesh, node)
+            + compute_loss_hops(self.mesh, node);
+        ((delay_us + hop_count * self.hop_us) as u64, node)
+    }
+
+    /// Adds the penalties around `anchor` times `sign`, which is -1 to remove them.
+    fn add_penalties(&mut self, anchor: NodeId, sign: f64) {
         let nearby = PathSearch::new(self.mesh, [(anchor, 0)], |_| Some(1));
         for (node, hop_count) in nearby.take_while(|(_, hop_count)| *hop_count < PENALTY_RANGE_HOPS) {
-            self.penalties[node.to_index()] += PENALTY_PER_HOP * (PENALTY_RANGE_HOPS - hop_count) as f64;
+            self.penalties[node.to_index()] +=
+                sign * PENALTY_PER_HOP * (PENALTY_RANGE_HOPS - hop_count) as f64;
         }
+    }
+
+    /// Returns the candidate with the least delay in microseconds and the least penalty, and penalizes its surroundings.
+    fn select_anchor(&mut self, candidates: impl Iterator<Item = (NodeId, f64)>) -> Option<NodeId> {
+        let (_, anchor) = candidates.map(|candidate| self.compute_rank(candidate)).min()?;
+        self.add_penalties(anchor, 1.0);
         Some(anchor)
+    }
+
+    /// As [`Self::select_anchor`]. With [`Self::loads`], each candidate also pays for the flows that `list_flows` returns for it.
+    fn select_storing_anchor(
+        &mut self,
+        candidates: impl Iterator<Item = (NodeId, f64)>,
+        list_flows: impl Fn(&RelayLoads<'_>, NodeId) -> Vec<Flow>,
+    ) -> Option<NodeId> {
+        let mut candidates = Vec::from_iter(candidates);
+        if let Some(loads) = &self.loads {
+            candidates.sort_by_cached_key(|candidate| self.compute_rank(*candidate));
+            candidates.truncate(CONTENTION_CANDIDATE_COUNT);
+            for (node, delay_us) in &mut candidates {
+                let contention = loads.compute_added_contention(&list_flows(loads, *node));
+                *delay_us += HOPS_PER_CONTENTION * self.hop_us * contention;
+            }
+        }
+        self.select_anchor(candidates.into_iter())
     }
 
     /// Returns the anchor of the root and the council. A round crosses the mesh's radius twice, and the council's four times.
@@ -151,7 +189,9 @@ impl AnchorSearch<'_> {
         let add_root = |(node, eccentricity): (NodeId, u64)| {
             (node, eccentricity as f64 + FIRST_SITE_PULL * delays[&node] as f64)
         };
-        self.select_anchor(eccentricities.into_iter().map(add_root)).unwrap_or_default()
+        let candidates = eccentricities.into_iter().map(add_root);
+        self.select_storing_anchor(candidates, |loads, node| loads.predict_region_flows(region, node))
+            .unwrap_or_default()
     }
 
     /// Returns the anchor of the collecting site of `shard`, which sends to `parent`. It is a device of that shard, since the
@@ -190,20 +230,69 @@ impl AnchorSearch<'_> {
         let from_root = compute_delays(mesh, root, &from_first.keys().copied().collect());
         let is_apart = |node: NodeId| list_nearby(node).all(|(node, _)| !farms.contains(get_farm(node)));
         let candidates = from_first.into_iter().filter(|(node, _)| is_apart(*node));
-        self.select_anchor(
+        self.select_storing_anchor(
             candidates.map(|(node, delay)| (node, delay as f64 + SECOND_SITE_PULL * from_root[&node] as f64)),
+            |loads, node| loads.list_second_site_flows(first, node),
         )
+    }
+
+    /// Adds the flows of `region` whose last site has the last of `anchors`, times `sign`.
+    fn add_site_flows(&mut self, region: ZoneId, anchors: &[NodeId], sign: f64) {
+        let Some(loads) = &mut self.loads else { return };
+        let flows = match *anchors {
+            [first] => loads.list_first_site_flows(region, first),
+            [first, second] => loads.list_second_site_flows(first, second),
+            _ => Vec::new(),
+        };
+        loads.add_flows(&flows, sign);
+    }
+
+    /// Adds all flows of `region` with its sites at `anchors`, times `sign`.
+    fn add_region_flows(&mut self, region: ZoneId, anchors: &[NodeId], sign: f64) {
+        (1..=anchors.len()).for_each(|count| self.add_site_flows(region, &anchors[..count], sign));
+    }
+
+    /// Returns the anchors of the first two sites of `region`.
+    fn select_region_anchors(&mut self, region: ZoneId, root: NodeId) -> Vec<NodeId> {
+        let first = self.select_first_anchor(region, root);
+        self.add_site_flows(region, &[first], 1.0);
+        let Some(second) = self.select_second_anchor(first, root) else { return vec![first] };
+        self.add_site_flows(region, &[first, second], 1.0);
+        vec![first, second]
+    }
+
+    /// Selects the anchors of each region again, with regard to the flows of the others.
+    fn reduce_contention(&mut self, root: NodeId, anchors: &mut BTreeMap<ZoneId, Vec<NodeId>>) {
+        let mesh = self.mesh;
+        let find_center = |shard: &ZoneId| {
+            let nodes = estimate_eccentricities(mesh, *shard).into_iter();
+            let center =
+                nodes.filter(|(node, _)| mesh.is_in_zone(*node, *shard)).min_by_key(|(_, delay)| *delay);
+            Some((*shard, center?.0))
+        };
+        self.loads =
+            Some(RelayLoads::new(mesh, root, mesh.get_shards().iter().filter_map(find_center).collect()));
+        mesh.get_regions().iter().for_each(|region| self.add_region_flows(*region, &anchors[region], 1.0));
+        for &region in (0..CONTENTION_PASS_COUNT).flat_map(|_| mesh.get_regions()) {
+            self.add_region_flows(region, &anchors[&region], -1.0);
+            anchors[&region].iter().for_each(|anchor| self.add_penalties(*anchor, -1.0));
+            anchors.insert(region, self.select_region_anchors(region, root));
+        }
     }
 }
 
 /// Returns the anchor of the root and of each shard, and those of the first two sites of each region.
 pub(super) fn choose_anchors(mesh: &Mesh, hop_us: f64) -> BTreeMap<ZoneId, Vec<NodeId>> {
-    let mut search = AnchorSearch { mesh, hop_us, penalties: vec![0.0; mesh.get_node_count()] };
+    let mut search = AnchorSearch { mesh, hop_us, penalties: vec![0.0; mesh.get_node_count()], loads: None };
     let root = search.select_root();
     let mut anchors = BTreeMap::from([(ZoneId::ROOT, vec![root])]);
     for &region in mesh.get_regions().iter().filter(|region| **region != ZoneId::ROOT) {
-        let first = search.select_first_anchor(region, root);
-        anchors.insert(region, [first].into_iter().chain(search.select_second_anchor(first, root)).collect());
+        anchors.insert(region, search.select_region_anchors(region, root));
+    }
+    if mesh.get_regions().len() >= MIN_CONTENDING_REGION_COUNT
+        && mesh.get_manifest().radio.medium != Medium::Ideal
+    {
+        search.reduce_contention(root, &mut anchors);
     }
     for &shard in mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none()) {
         let parent = anchors[&mesh.get_shard_region(shard)][0];

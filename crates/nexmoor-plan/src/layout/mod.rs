@@ -5,6 +5,7 @@ mod anchors;
 mod bisect;
 mod partition;
 mod placement;
+mod relay_loads;
 mod rows;
 
 use std::ops::RangeInclusive;

@@ -1,6 +1,7 @@
 //! The permanent loss of a whole committee or farm, in the middle of a round.
 
 mod chain;
+mod contention;
 mod losses;
 mod partitions;
 mod repair;
