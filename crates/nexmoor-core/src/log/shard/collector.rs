@@ -52,6 +52,8 @@ pub(super) struct Context<'a> {
     pub has_replicas: bool,
     /// See [`is_degraded`](crate::log::is_degraded).
     pub is_degraded: bool,
+    /// Whether this device knows of no bound cycle.
+    pub is_first_cycle: bool,
     /// Whether a provisional record leaves the poll open.
     pub polls_provisional: bool,
     pub times: BatchTimes,
@@ -715,11 +717,13 @@ impl ShardCollector {
             self.inform_signers(context, &mut actions);
         }
         let is_expected = |node: &NodeId| (context.is_reachable)(*node);
-        // One silent device is probably dead, but several are usually behind one jammed link.
+        // One silent device is probably dead, but several are usually behind one jammed link. In the first cycle, so is a single
+        // one, and it has no earlier input to count.
         if let Some((poll, gather)) = self.get_open_poll().zip(self.aggregator.get_gather())
             && poll.times.has_window()
             && gather.deadline <= now
-            && gather.awaited.iter().filter(|node| is_expected(node)).count() > 1
+            && gather.awaited.iter().filter(|node| is_expected(node)).count()
+                > usize::from(!context.is_first_cycle)
         {
             let PollTimes { earliest_end, deadline, .. } = poll.times;
             self.aggregator.handle_event(Event::Extended(deadline + (deadline - earliest_end) / 2));

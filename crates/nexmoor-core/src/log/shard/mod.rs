@@ -53,6 +53,8 @@ pub(crate) struct ShardMember {
     shown_round: (Option<Round>, Instant),
     /// Whether that outcome shows a degraded mesh.
     is_degraded: bool,
+    /// [`Context::is_first_cycle`].
+    is_first_cycle: bool,
 }
 
 /// Returns the members of the storing sites of `shard`, in the order in which they lead.
@@ -94,6 +96,7 @@ impl ShardMember {
             copied_batches: Vec::new(),
             shown_round: Default::default(),
             is_degraded: false,
+            is_first_cycle: true,
         }
     }
 
@@ -129,6 +132,7 @@ impl ShardMember {
             earliest_arrival: compute_earliest_arrival(environment),
             has_replicas: mesh.get_policy().input_replicas > 0,
             is_degraded: self.is_degraded,
+            is_first_cycle: self.is_first_cycle,
             polls_provisional: polls_provisional(mesh),
             times: BatchTimes {
                 quiet_time: self.transit_time / 4,
@@ -323,10 +327,10 @@ impl ShardMember {
         }
     }
 
-    /// Returns by when a batch must leave to meet its region's cutoff, if no cycle is bound by the `latest` outcome. Only that
+    /// Returns by when a batch must leave to meet its region's cutoff, in the first cycle. Only that cycle's
     /// cutoff leaves the time for a second repetition.
-    fn find_last_attempt_time(&self, runtime: &Runtime, latest: Option<&RoundHeader>) -> Option<Instant> {
-        latest.and_then(RoundHeader::get_latest_binding_cycle).is_none().then_some(())?;
+    fn find_last_attempt_time(&self, runtime: &Runtime) -> Option<Instant> {
+        self.is_first_cycle.then_some(())?;
         let (timing, deadline) = (runtime.environment.timing, runtime.environment.mesh.get_policy().deadline);
         let cutoff = timing.compute_cutoffs(deadline, Duration::ZERO).first_records;
         Some(
@@ -337,7 +341,7 @@ impl ShardMember {
 
     /// Sends each certified batch until a storing member confirms it, or its cycle has ended. One that answers a poll is sent once
     /// to each member that comes to lead.
-    fn deliver_batches(&mut self, runtime: &mut Runtime, latest: Option<&RoundHeader>) {
+    fn deliver_batches(&mut self, runtime: &mut Runtime) {
         let mut finished = Vec::new();
         for held @ Unconfirmed { draft, chunk, .. } in self.collector.get_unconfirmed() {
             let parents = list_parents(runtime, self.shard);
@@ -345,8 +349,7 @@ impl ShardMember {
                 Some(_) => RetryPolicy::ONCE,
                 None => {
                     let response_time = get_confirmation_delay(&runtime.environment);
-                    let last_attempt_time =
-                        self.find_last_attempt_time(runtime, latest).unwrap_or(Instant::NEVER);
+                    let last_attempt_time = self.find_last_attempt_time(runtime).unwrap_or(Instant::NEVER);
                     RetryPolicy { response_time, last_attempt_time, ..RetryPolicy::DEFAULT }
                 }
             };
@@ -472,6 +475,8 @@ impl ShardMember {
             self.shown_round = (latest.map(|(round, _)| round), runtime.environment.now);
             self.is_degraded =
                 latest.is_some_and(|(_, header)| is_degraded(&runtime.environment.mesh, header));
+            self.is_first_cycle =
+                latest.is_none_or(|(_, header)| header.get_latest_binding_cycle().is_none());
             if let Some((round, header)) = latest {
                 let cycle =
                     find_ended_cycle(&runtime.environment.mesh, Duration::from_secs(header.inputs_fixed_s));
@@ -501,6 +506,6 @@ impl ShardMember {
         self.poll_devices(runtime);
         self.certify_draft(runtime, threshold);
         self.copy_batches(runtime);
-        self.deliver_batches(runtime, latest.map(|(_, header)| header));
+        self.deliver_batches(runtime);
     }
 }

@@ -386,7 +386,13 @@ impl Submitter {
     fn is_on_way(&self, context: &Context<'_>, leader: NodeId, is_repetition: bool) -> bool {
         let Some(latest) = self.latest.as_ref().filter(|_| context.has_replicas) else { return false };
         match self.state {
-            State::Sending if context.draft.need > Need::Update => context.target == Some((leader, true)),
+            State::Sending if context.draft.need > Need::Update => {
+                // A new boot's own repetition can come after the round, so the shard's repeated poll has to repair a loss.
+                let is_lost = is_repetition
+                    && self.is_reminded(context)
+                    && context.now >= latest.time + context.timeout + context.queueing_allowance;
+                context.target == Some((leader, true)) && !is_lost
+            }
             _ => {
                 // Under congestion, even a repeated poll says only that the record is still in a queue.
                 let transit_time = context.timeout * u32::from(!is_repetition) + context.queueing_allowance;

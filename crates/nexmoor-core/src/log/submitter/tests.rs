@@ -353,3 +353,14 @@ fn a_receipt_counts_and_no_stand_in_is_asked_until_the_scheduled_round_has_an_ou
     assert_eq!([31.0, 46.0, 200.0].map(|time_s| device.run_pass(time_s, None)), [[], [], []]);
     assert!(matches!(device.receive_outcome(201.0, 5, false)[..], [Action::Publish(..)]));
 }
+
+#[test]
+fn a_repeated_poll_of_the_shard_repairs_the_lost_record_of_a_new_boot() {
+    let mut device = Device::new();
+    device.draft = Draft { need: Need::Round, is_confirmed: false, ..device.draft };
+    assert_eq!(device.store_input(19.5), [FINAL, publish_to_all()]);
+    device.target = Some((LEADER, true));
+    let poll = Event::Poll { leader: LEADER, round: Round(1), time_s: 20, is_repetition: true };
+    assert_eq!(device.run_pass(20.1, Some(poll)), [publish_to_all()]);
+    assert_eq!(device.run_pass(22.0, Some(poll)), [send_once(LEADER), publish_to_all()]);
+}

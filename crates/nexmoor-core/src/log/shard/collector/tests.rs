@@ -28,6 +28,7 @@ struct Fixture {
     outcome_round: Round,
     queueing_allowance: Duration,
     is_degraded: bool,
+    is_first_cycle: bool,
 }
 
 fn create_record(node: u32, sequence: u32) -> Record {
@@ -49,6 +50,7 @@ impl Fixture {
             outcome_round,
             queueing_allowance,
             is_degraded: false,
+            is_first_cycle: false,
         };
         fixture.start_poll(0, 1, &[4]);
         fixture
@@ -65,6 +67,7 @@ impl Fixture {
                 .filter(|start| time_s * SECOND_US < start.0 + 20 * SECOND_US),
             has_replicas: true,
             is_degraded: self.is_degraded,
+            is_first_cycle: self.is_first_cycle,
             polls_provisional: true,
             times: BatchTimes {
                 quiet_time: Duration::from_secs(1),
@@ -172,6 +175,16 @@ fn a_late_record_extends_the_wait_for_the_others() {
     let mut fixture = Fixture::new();
     fixture.send_records(25, 0..2);
     assert_eq!([26, 28].map(|time_s| fixture.poll_batch(time_s).is_some()), [false, true]);
+}
+
+#[test]
+fn in_the_first_cycle_one_silent_device_gets_half_as_long_again() {
+    for (is_first_cycle, expected) in [(false, [true, false]), (true, [false, true])] {
+        let mut fixture = Fixture { is_first_cycle, ..Fixture::new() };
+        fixture.send_records(5, 0..2);
+        assert!(fixture.poll_batch(24).is_some());
+        assert_eq!([26, 29].map(|time_s| fixture.poll_batch(time_s).is_some()), expected);
+    }
 }
 
 #[test]
