@@ -23,6 +23,8 @@ struct Queue {
     queries: BTreeMap<NodeId, OutcomeQuery>,
     /// The earliest time at which `queries` are answered or forwarded.
     flush_time: Instant,
+    /// Until then, the reply to the latest list may be on its way. It usually serves the whole shard.
+    reply_deadline: Instant,
     serial: u8,
 }
 
@@ -119,7 +121,8 @@ impl ShardFetches {
             {
                 continue;
             }
-            queue.flush_time = now + get_fetch_interval(&runtime.environment);
+            let interval = get_fetch_interval(&runtime.environment);
+            queue.flush_time = now + interval;
             let mut groups = BTreeMap::<OutcomeQuery, Vec<NodeId>>::new();
             for (node, query) in core::mem::take(&mut queue.queries) {
                 let is_useful = |view: &&View| {
@@ -130,10 +133,15 @@ impl ShardFetches {
                 };
                 match latest.filter(is_useful) {
                     Some(view) => runtime.send_reply(node, &Item::Outcome(view.get_certificate().clone())),
+                    None if now < queue.reply_deadline && !query.needs_entry && !query.is_repetition => {
+                        queue.queries.insert(node, query);
+                        runtime.environment.poll_deadline(Timer::FetchRelease, queue.flush_time);
+                    }
                     None => groups.entry(query).or_default().push(node),
                 }
             }
             if !groups.is_empty() {
+                queue.reply_deadline = now + interval * 2;
                 queue.serial = queue.serial.wrapping_add(1);
                 let queries = groups.into_iter().map(|(query, nodes)| (query, nodes.into_iter().collect()));
                 publish_fetch(
