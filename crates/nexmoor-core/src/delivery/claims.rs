@@ -8,6 +8,7 @@
 use super::accounts::{Accounts, MAX_ENTRY_COUNT, Receipt, StoredClaim};
 use super::report::{GRANT_ID, MAX_MISSED_COUNT};
 use super::{ClaimHash, Entry, Event, HISTORY_TIME, MAX_VOLUME};
+use crate::clock::CLOCK_TOLERANCE_US;
 use crate::crypto::Digest;
 use crate::manifest::Policy;
 use crate::time::Duration;
@@ -184,6 +185,12 @@ impl CycleView {
         self.allocation.is_some() || self.is_unallocated
     }
 
+    /// Returns whether the cycle has lasted its whole length at `now`, which no step of the mesh time changes.
+    fn has_ended(&self, now: Instant) -> bool {
+        let length = Duration::from_millis(self.bounds_ms[1].saturating_sub(self.bounds_ms[0]));
+        now + Duration::from_micros(CLOCK_TOLERANCE_US) >= self.times[1] + length
+    }
+
     fn build_entry(&self, event: Event) -> Entry {
         let Self { cycle, bounds_ms: [start_ms, end_ms], manifest_version, .. } = *self;
         Entry { cycle, start_ms, end_ms, manifest_version, event }
@@ -297,6 +304,8 @@ pub(crate) struct Claims {
     /// Since when it has had neither a confirmation nor an allocation, as from its start or from an epoch on.
     unconfirmed_since: Option<Instant>,
     progress: Option<CycleProgress>,
+    /// A cycle that the mesh time has left early. It resumes if that was a step of wrong clocks.
+    interrupted: Option<CycleProgress>,
 }
 
 impl Claims {
@@ -347,11 +356,23 @@ impl Claims {
             confirmed_round = Round(0);
         }
         let (cycle, mut has_changed) = (view.cycle, false);
+        if let Some(ended) =
+            self.interrupted.take_if(|other| other.cycle != cycle && other.view.has_ended(now))
+            && ended.cycle < cycle
+        {
+            self.close_cycle(accounts, ended);
+            has_changed = true;
+        }
         let mut progress = match self.progress {
             Some(progress) if progress.cycle == cycle => progress,
             previous => {
-                if let Some(previous) = previous.filter(|previous| previous.cycle < cycle) {
-                    self.close_cycle(accounts, previous);
+                let resumed = self.interrupted.take_if(|other| other.cycle == cycle);
+                match previous {
+                    Some(previous) if !previous.view.has_ended(now) => {
+                        self.interrupted = self.interrupted.or(previous.into()).filter(|_| resumed.is_none());
+                    }
+                    Some(previous) if previous.cycle < cycle => self.close_cycle(accounts, previous),
+                    _ => {}
                 }
                 missed.into_iter().for_each(|entry| accounts.append_entry(self.boot, entry));
                 if !knows_grants(accounts, cycle, confirmed_round) {
@@ -361,7 +382,7 @@ impl Claims {
                 has_changed = true;
                 let is_exclusive = unconfirmed_since.is_some()
                     || previous.is_some_and(|previous| previous.cycle.checked_add(1) == Some(cycle));
-                CycleProgress { cycle, is_exclusive, ..CycleProgress::default() }
+                resumed.unwrap_or(CycleProgress { cycle, is_exclusive, ..CycleProgress::default() })
             }
         };
         progress.view = *view;

@@ -1,4 +1,4 @@
-//! A device that boots with a wrong clock grants by the mesh time. Its one neighbor cannot outvote that clock.
+//! Claims under wrong clocks. One neighbor cannot outvote a device's clock.
 
 use nexmoor_core::NodeId;
 use nexmoor_core::delivery::{ClaimError, Grant};
@@ -7,7 +7,7 @@ use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{SHARE_STAGE, create_workflow, deliver_water, start_settled_mesh};
+use super::{SHARE_STAGE, create_workflow, deliver_water, fetch_cycles, start_settled_mesh};
 use crate::clocks::drop_clock_polls;
 use crate::schedules::{drop_items_if_sent, inject_fault, isolate_nodes};
 
@@ -73,4 +73,24 @@ fn a_boot_repeats_no_ended_grant_by_its_own_clock() {
     inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: -40.0 }, &[LEAF], 1e3);
     simulation.run_until(72.0);
     assert_eq!(wait_for_claim(&mut simulation, "first").unwrap().valid_for.as_secs_f64(), 0.0);
+}
+
+#[test]
+fn a_cycle_that_wrong_clocks_interrupt_is_not_stated_as_missed() {
+    let mut simulation = start_settled_mesh(&create_scenario());
+    simulation.run_until(60.5);
+    inject_fault(
+        &mut simulation,
+        FaultKind::ClockJump { offset_s: 3600.0 },
+        &[0, 1, 2, 3, 4, 5, 6, 7].map(NodeId),
+        3.0,
+    );
+    simulation.run_for(2.9);
+    let mesh_time = simulation.update_agent(LEAF, |agent, now| agent.get_mesh_time(now)).unwrap();
+    assert!(mesh_time.as_secs() > simulation.get_unix_time().as_secs() + 3000, "the device has not followed");
+    simulation.run_until(115.0);
+    assert!(simulation.get_agent(LEAF).unwrap().get_binding_answers()[1].reason.is_none());
+    simulation.run_until(250.0);
+    let cycles = fetch_cycles(&mut simulation, NodeId(3), LEAF);
+    assert!(cycles.values().all(|delivery| delivery.is_offered != Some(false)), "{cycles:?}");
 }
