@@ -169,6 +169,8 @@ class Controller:
         self.queue = ReportQueue(report_directory)
         self.schedule, self.mesh_offset_s = DEFAULT_SCHEDULE, 0.0
         self.outage_start_s = read_boot_clock()
+        # It is known only if the agent has replied in this cycle, so that a hung one gets no further request.
+        self.allocation_stage: str | None = None
         # A retired agent exits, which looks like a failure. No water without it could be billed, also in a later run.
         self.retirement_path = report_directory / "retired"
         self.is_retired = os.path.exists(self.retirement_path)
@@ -232,6 +234,15 @@ class Controller:
             return reply_s
         return read_boot_clock()
 
+    def check_outage_end(self) -> None:
+        """Restarts the outage time if this cycle has its binding round, which may come after the outage water."""
+        with contextlib.suppress(nexmoor.NexmoorError):
+            if (
+                self.allocation_stage is not None
+                and self.agent.get_binding_answer(self.allocation_stage).binding_cycle == self.get_cycle()
+            ):
+                self.outage_start_s = read_boot_clock()
+
     def deliver_water(self, claim_id: str, volume_m3: float, end_boot_s: float, cycle: int | None) -> None:
         """Delivers up to `volume_m3` until `end_boot_s`, and reports it. `cycle` is None for outage water."""
         start_s = reply_s = read_boot_clock()
@@ -240,7 +251,9 @@ class Controller:
                 self.device.open_valve(volume_m3, duration_s)
                 while self.device.is_valve_open() and (duration_s := end_boot_s - read_boot_clock()) > 0:
                     time.sleep(min(duration_s, POLL_INTERVAL_S))
-                    if cycle is not None:
+                    if cycle is None:
+                        self.check_outage_end()
+                    else:
                         reply_s = self.check_agent(reply_s)
             else:
                 volume_m3 = 0.0
@@ -254,7 +267,7 @@ class Controller:
 
     def claim_cycle(self, cycle: int, end_s: float) -> nexmoor.Grant | None:
         """Claims `cycle` until the mesh time `end_s`. Any sign of its binding round restarts the outage time."""
-        claim_id, is_waiting = uuid.uuid4().hex, True
+        claim_id, is_waiting, self.allocation_stage = uuid.uuid4().hex, True, None
         while is_waiting and self.get_cycle() == cycle:
             # The last request follows the end of the wait, which a pause may have skipped.
             remaining_s = end_s - self.get_mesh_time()
@@ -264,6 +277,7 @@ class Controller:
                 self.synchronize_agent()
                 grant = self.agent.claim_cycle(claim_id, cycle=cycle, timeout_s=timeout_s)
             except nexmoor.WaitTimeoutError as error:
+                self.allocation_stage = error.answer.stage
                 # A partial binding round, such as an infeasible one, is no outage.
                 if error.answer.binding_cycle == cycle:
                     self.outage_start_s = read_boot_clock()
@@ -304,6 +318,9 @@ class Controller:
             and outage_s <= self.get_mesh_time() < end_s
         ):
             self.deliver_water(uuid.uuid4().hex, outage_m3, end_s - self.mesh_offset_s, None)
+            while self.outage_start_s == previous_start_s and outage_s <= self.get_mesh_time() < end_s:
+                self.check_outage_end()
+                time.sleep(min(max(end_s - self.get_mesh_time(), 0.0), POLL_INTERVAL_S))
 
     def run_cycles(self) -> None:
         """Runs until an exception."""

@@ -18,7 +18,7 @@ class ScriptedSite:
         self.is_agent_down, self.is_agent_hung, self.is_disk_full, self.moisture = False, False, False, "0.3"
         self.schedule, self.report_directory = nexmoor.Schedule(100.0, 0.0, 10.0), report_directory
         self.events, self.pause_s, self.timeout_s, self.opening = [], 0.0, 5.0, None
-        self.refusal_code, self.is_retiring = None, False
+        self.refusal_code, self.is_retiring, self.round_s = None, False, 20.0
         # The cycle and metered volume of each opening, the claim of each cycle, and the reports by claim.
         self.deliveries, self.claims, self.reports = [], {1000: "an earlier run"}, {}
         clock = SimpleNamespace(
@@ -72,6 +72,13 @@ class ScriptedSite:
     def delete_input(self, timeout_s):
         self.check_disk()
 
+    def get_binding_answer(self, stage):
+        self.check_agent()
+        cycle = self.schedule.get_cycle(self.true_s)
+        has_round_ended = self.schedule.get_cycle_start(cycle) + self.round_s <= self.true_s
+        is_bound = self.has_rounds and self.mesh_error_s == 0 and has_round_ended
+        return SimpleNamespace(stage=stage, binding_cycle=cycle if is_bound else None)
+
     def claim_cycle(self, claim_id, cycle, timeout_s):
         self.check_agent()
         self.advance_time(min(timeout_s, 1.0))
@@ -80,12 +87,9 @@ class ScriptedSite:
         has_report = any(other == cycle for other, _ in self.reports.values())
         if has_report or self.claims.get(cycle, claim_id) != claim_id:
             raise nexmoor.RefusedError("the cycle is claimed", 409, "already_claimed", None)
-        start_s, end_s = map(self.schedule.get_cycle_start, (cycle, cycle + 1))
-        is_bound = self.has_rounds and self.mesh_error_s == 0 and start_s + 20 <= self.true_s
-        if not (is_bound and self.is_settled):
-            raise nexmoor.WaitTimeoutError(
-                "timed out", SimpleNamespace(binding_cycle=cycle if is_bound else None)
-            )
+        end_s, answer = self.schedule.get_cycle_start(cycle + 1), self.get_binding_answer("allocation")
+        if not (answer.binding_cycle == cycle and self.is_settled):
+            raise nexmoor.WaitTimeoutError("timed out", answer)
         if self.refusal_code:
             raise nexmoor.RefusedError("the settled allocation is not granted", 409, self.refusal_code, None)
         self.check_disk()

@@ -80,6 +80,13 @@ def test_outage_water_is_delivered_within_its_own_cycle(site):
     assert_billed_deliveries(site, [(1002, 2.0), (1003, 2.0), (1004, 1.0)])
 
 
+@pytest.mark.parametrize("flow_m3_per_s", [1.0, 0.085])
+def test_an_outage_ends_with_a_round_that_comes_after_the_outage_water_has_started(site, flow_m3_per_s):
+    site.has_rounds, site.round_s, site.flow_m3_per_s = False, 80.0, flow_m3_per_s
+    site.run_until(100_699, (100_410, {"has_rounds": True}), outage_m3=2.0)
+    assert_billed_deliveries(site, [(1002, 2.0), (1003, 2.0), (1004, 2.0), (1005, 1.0), (1006, 1.0)])
+
+
 def test_a_retired_device_delivers_no_outage_water_until_an_agent_runs_on_it_again(site):
     site.run_until(
         100_690, (100_140, {"is_retiring": True}), (100_146, {"is_agent_down": True}), outage_m3=2.0
