@@ -182,8 +182,9 @@ impl Ledger {
         }
         let query = "SELECT report FROM delivery_sequences AS own WHERE report <= ?1
             AND min(last_cycle, previous_sequence / ?2) >= (SELECT min(cycle) FROM cycles)
-            AND NOT EXISTS (SELECT 1 FROM delivery_sequences WHERE device = own.device
-                AND last_sequence >= own.previous_sequence AND first_sequence <= own.previous_sequence)
+            AND NOT EXISTS (SELECT 1 FROM delivery_sequences AS other WHERE device = own.device
+                AND last_sequence >= own.previous_sequence AND first_sequence <= own.previous_sequence
+                AND EXISTS (SELECT 1 FROM delivery_reports WHERE number = other.report))
             AND NOT EXISTS (SELECT 1 FROM delivery_gaps WHERE device = own.device AND sequence = own.previous_sequence)";
         Ok(self
             .connection

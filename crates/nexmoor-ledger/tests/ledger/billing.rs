@@ -145,6 +145,11 @@ fn an_altered_report_fails_verification() {
             DELETE FROM delivery_sequences WHERE report = 1",
             "has been deleted",
         ),
+        (
+            "DELETE FROM delivery_reports WHERE number = 1; DELETE FROM delivery_ranges WHERE report = 1;
+            UPDATE delivery_sequences SET report = 1000000 WHERE report = 1",
+            "has been deleted",
+        ),
         ("DELETE FROM delivery_ranges WHERE report = 1", "lacks its cycle"),
         ("INSERT INTO delivery_ranges VALUES (1, 5, 5, 1)", "rows; expected"),
         ("DELETE FROM delivery_reports WHERE number = 1", "rows; expected"),
