@@ -162,3 +162,39 @@ fn a_cycle_that_was_late_at_the_cut_off_office_is_explained_again_once_it_is_rec
         subscriber.list_payloads("nexmoor/explanation").pop().unwrap()["cycle"] == LATEST_CYCLE
     });
 }
+
+#[test]
+#[should_panic(expected = "the late report is not published")]
+fn known_issue_a_late_report_about_a_cycle_of_a_moved_ledger_is_not_published() {
+    let Some(broker) = Broker::start(19_000) else {
+        panic!("without a broker, the late report is not published")
+    };
+    let (subscriber, ledger) = (broker.subscribe("scada", false), &broker.get_path("ledger.sqlite"));
+    std::fs::copy(FIXTURE_PATH, ledger).unwrap();
+    let cycle = LATEST_CYCLE - 1;
+    let statements = format!(
+        "CREATE TABLE later_cycles AS SELECT * FROM cycles WHERE cycle > {cycle};
+        CREATE TABLE later_certificates AS SELECT * FROM certificates WHERE cycle > {cycle};
+        CREATE TABLE later_reports AS SELECT * FROM delivery_reports ORDER BY number DESC LIMIT 1;
+        DELETE FROM cycles WHERE cycle > {cycle}; DELETE FROM certificates WHERE cycle > {cycle};
+        DELETE FROM delivery_reports WHERE number IN (SELECT number FROM later_reports)"
+    );
+    execute_statements(ledger, &statements);
+    let _publisher = broker.spawn_publisher(ledger, &[]);
+    let count_deliveries =
+        || subscriber.list_payloads("/delivery").iter().filter(|payload| payload["cycle"] == cycle).count();
+    wait_until("the cycle is explained", || subscriber.list_cycles("nexmoor/explanation").contains(&cycle));
+    let former_count = count_deliveries();
+
+    // Like a new file, the ledger then has the report and no round of its cycle.
+    let statements = format!(
+        "DELETE FROM cycles; DELETE FROM certificates; INSERT INTO delivery_reports SELECT * FROM later_reports;
+        {RESTORE_STATEMENTS}"
+    );
+    execute_statements(ledger, &statements);
+    wait_until("the next is explained", || {
+        subscriber.list_cycles("nexmoor/explanation").contains(&LATEST_CYCLE)
+    });
+    assert!(former_count > 0 && count_deliveries() >= former_count);
+    assert!(count_deliveries() > former_count, "the late report is not published");
+}
