@@ -21,7 +21,9 @@
 
 **Cost.** A slow device is sooner taken for unresponsive. A probe that adds further devices starts its count again, so an earlier suspect can reach three timeouts without the extension. A late answer still clears it, and a wrong replacement changes no answer.
 
-**Still open.** Cycle 0 of that seed is lost. The proposer needs 60 s to pass eight dead members, and its probes begin at 47 s. The new first site then lies behind the same jam, with round trips of 20 to 30 s, and its full poll ends after the cycle.
+**Still open.** Cycle 0 of that seed was still lost with these rules. The proposer needs 60 s to pass eight dead members, and its probes begin at 47 s. The new first site then lies behind the same jam, with round trips of 20 to 30 s.
+With [the later rules for the first window](../../decisions/failures-at-the-first-window.md), the median device has its binding answer after 202 s. The margin is small: some variants of those rules lost the cycle. Earlier probes did not help.
+`known_issue_two_dead_sites_of_a_region_make_the_cycle_late` shows the delay with 96 devices, 99 s.
 
 Seed 90703 loses its cycle 3 for another reason, which these rules do not touch. A partition, shade and rain leave about 690 connected devices for a quorum of 670. The summaries had 676 records after 52 s.
 The first proposer had stopped leading at 34 s, for a reason that is not traced, and still answered the probes of the second. That one took its turn at 60 s and proposed at 127 s, since single messages took 10 to 30 s.

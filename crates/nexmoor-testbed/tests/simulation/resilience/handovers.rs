@@ -34,23 +34,44 @@ fn list_site_members(simulation: &Simulation, site_index: usize) -> Vec<NodeId> 
     sites.min_by_key(|members| members[1..].iter().map(count_seats).sum::<usize>()).unwrap()
 }
 
+/// The council decides nothing before the start, so no leader has an outcome.
 #[test]
 fn the_collecting_leaders_poll_their_shards_unasked_in_the_first_cycle() {
-    let options = SimulationOptions { starts_over_radio: true, ..SimulationOptions::new(1) };
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
     let mut simulation = Simulation::with_options(&create_shards(), options).unwrap();
     let polled_shards = Arc::new(Mutex::new(BTreeSet::new()));
     let observed = polled_shards.clone();
-    drop_items(&mut simulation, move |item| {
+    drop_items(&mut simulation, move |item| match item {
         // Only the batch that ends a poll lists the devices for which that poll waits no longer.
-        if let Item::ShardBatch { batch, .. } = item
-            && batch.header.waived.is_some()
-        {
+        Item::ShardBatch { batch, .. } if batch.header.waived.is_some() => {
             observed.lock().unwrap().insert(batch.header.shard);
+            false
         }
-        matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::PollShard(_)))
+        Item::Request(signed) => matches!(signed.content.body, RequestBody::PollShard(_)),
+        _ => false,
     });
-    assert_binding_round(&mut simulation, WINDOW_S);
-    assert_eq!(polled_shards.lock().unwrap().len(), simulation.get_mesh().get_shards().len());
+    let shard_count = simulation.get_mesh().get_shards().len();
+    simulation.run_until(WINDOW_S);
+    assert!(simulation.wait_until(SETTLE_S, |_| polled_shards.lock().unwrap().len() == shard_count));
+}
+
+/// A round without a result has to replace the sites before the region's poll can start.
+#[test]
+#[should_panic(expected = "the binding answers are late")]
+fn known_issue_two_dead_sites_of_a_region_make_the_cycle_late() {
+    let mut scenario = create_shards();
+    scenario.deployment.radio = nexmoor_plan::get_radio_profile("wisun").unwrap();
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let mesh = simulation.get_mesh().clone();
+    let sites = &mesh.get_first_configuration().regions[0].0[..2];
+    let victims = Vec::from_iter(sites.iter().flat_map(|site| site.members.iter().copied()));
+    let observer = super::find_ordinary_device(&mesh, 1);
+    simulation.run_until(PERIOD_S - 1.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &victims, 2.0 * PERIOD_S);
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    assert!(simulation.wait_until(PERIOD_S / 2.0, |mesh| has_binding_answers(mesh, observer)));
+    let delay_s = simulation.get_time_s() - PERIOD_S - WINDOW_S;
+    assert!(delay_s <= mesh.get_policy().deadline.as_secs_f64(), "the binding answers are late: {delay_s} s");
 }
 
 #[test]
