@@ -1,6 +1,7 @@
 //! Every confirmed delivery reaches the ledger, in a batch or from its own device, and an export knows what it lacks.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
@@ -218,9 +219,15 @@ fn a_long_backlog_comes_from_the_devices_first_and_an_export_is_incomplete_until
         ))
         .unwrap();
     simulation.run_until(6170.0);
+    static HISTORY_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let alter_part = |key: PartKey, _: &mut Vec<u8>| {
+        HISTORY_COUNT.fetch_add((key.region == Some(PartKey::HISTORY_REGION)).into(), Ordering::Relaxed);
+    };
     let (mut recorder, mut states) = (file.create_recorder(), Vec::new());
     for step in 1..=40 {
-        record_until(&mut simulation, &mut recorder, 6170.0 + 15.0 * f64::from(step));
+        let corrupt_holders = simulation.get_mesh().get_nodes().collect();
+        SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+            .record_until(&mut recorder, 6170.0 + 15.0 * f64::from(step));
         let lacking_volume = total - sum_volumes(&file).delivered;
         states.push((
             (lacking_volume * 1e3).round() / 1e3,
@@ -229,9 +236,8 @@ fn a_long_backlog_comes_from_the_devices_first_and_an_export_is_incomplete_until
     }
     states.dedup();
     assert!(states.ends_with(&[(0.0, false)]), "{states:?}");
-    let reports = list_signed_reports(&file);
-    let history_count = reports.iter().filter(|signed| matches!(signed, SignedReport::Device(..))).count();
-    assert!(history_count > FLEET_SIZE * 2 / 3, "{history_count} reports");
+    let history_count = HISTORY_COUNT.load(Ordering::Relaxed);
+    assert!(history_count > FLEET_SIZE * 2 / 3, "{history_count} histories");
     assert!(
         states.iter().all(|(lacking_volume, is_flagged)| *lacking_volume == 0.0 || *is_flagged),
         "{states:?}"
