@@ -47,7 +47,7 @@ My wrong guess was that the pace was the limit, and I built a pace of 0.6 interv
 | 1,000 devices, a stop of six hours: the backlog is billed | not run | in 15 minutes |
 | all 72 rounds of that stop are recorded | 18 could be | in 40 minutes |
 
-## What is missed
+## What bundles miss
 
 These figures predate the three bytes of the claim id in each delivery, which [make the catch-up up to 1.8 times as long](../bugs/ledger/report_repeated_after_disk_loss_billed_twice.md).
 
@@ -55,3 +55,42 @@ A full cycle of the backlog billed 32,000 deliveries at 4,000 devices, and 34,00
 
 The 32 outstanding requests are the limit now, and two thirds of the requests are small ones for health reports and indexes. Counting those as halves could gain a quarter. One request for several chunks, and positions within a shard instead of node ids, would each gain about 15%.
 Even all of those leave about two hours. One hour needs nearly the least bytes, or a second recorder's device on another path.
+
+## A long backlog comes from the devices
+
+A replica holds only 18 hours, and the rest of a day came from the devices' histories, eight at a time and 64 cycles in a reply. So the 6 hours above were too low.
+
+| a day of 4,000 valves, by count | bytes for a delivery | MB |
+| --- | --- | --- |
+| bundles, with both indexes | 7.2 | 8.3 |
+| the same with positions in place of node ids, and columns of fixed width | 6.1 | 7.0 |
+| one signed report of each device | 5.4 | 6.2 |
+| the same without the short ids before its latest 32 claims | 2.6 | 3.0 |
+| the volumes alone | 1.5 | 1.7 |
+
+A device can sign any selection of its entries anew, which no replica can. Its report needs no index, no node ids, and one Ed25519 check in place of 288 pairings. So the fourth row is built: a day is one chunk from each device.
+The agent itself now recognizes a repetition of a report whose id it has left out. [One narrow case remains](../bugs/ledger/report_repeated_after_disk_loss_billed_twice.md#a-wrong-age-and-a-replaced-device).
+
+After a stop of over 96 cycles, the recorder reads only the new reports at first. Each opens a gap, and it asks 28 devices at a time. The replicas' backlog follows in full, since only that has the reports of a device that has failed or lost its disk meanwhile.
+
+### Measurement
+
+A simulated day of 4,000 devices takes hours, and this phase costs one chunk for each device whatever the stop. So `experiments/long_backlog_measurement.patch` stops the recorder for three cycles, dates its progress a day back, and pads each reply to about 700 bytes. A real day is about 750.
+It is one run of `measure_billing`: `calm`, `wisun`, `cortex_a`, seed 7, with the recorder farthest from the root.
+
+| | |
+| --- | --- |
+| histories in a cycle | 183 to 210, with 128 to 145 kB; 6 requests failed |
+| every delivery of the stop is billed | in the 23rd cycle after the return: **under 2 hours** |
+| the busiest relay sends in a cycle | 0.98 to 1.11 MB, where its budget refills about 1.1 MB |
+| the binding rounds meanwhile | 18.1 to 23.1 s; before the recorder's return, 17.7 to 23.3 s |
+| deliveries from after the return that were unbilled then | 39,000, and 21,000 three cycles later, when the run ended |
+
+That run gave health reports a smaller share. It made a saturated mesh of 40 devices bind fewer cycles, so the shares are unchanged, and the health sweep and the traces wait during this phase instead. The replicas' backlog also waits for the new deliveries now. Neither change was measured at this size.
+
+### What is still missed
+
+The relay is at its budget, so only fewer bytes help. Each cycle's own round takes 48 kB of about 190. Without that, and with volumes of 12 bits, a day would take about 80 minutes. One hour needs nearly the least bytes, or a second recorder on another path.
+
+`export` exits with 3 until the replicas' backlog and the day's rounds are fetched, which takes up to a day. Skipping the batches of the devices that have answered would need an index by device at the replicas.
+Valves that report all 53 bits of their grants need three chunks each.

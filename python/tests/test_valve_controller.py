@@ -98,6 +98,13 @@ def test_a_retired_device_delivers_no_outage_water_until_an_agent_runs_on_it_aga
     assert_billed_deliveries(site, [(1001, 1.0), (1015, 2.0), (1016, 2.0)])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no status has shown the retirement")
+def test_known_issue_a_controller_that_is_off_during_the_retirement_delivers_unbilled_water(site):
+    site.is_retiring, site.is_agent_down = True, True
+    site.run_until(101_390, outage_m3=2.0)
+    assert site.deliveries == []
+
+
 def test_an_outage_delivers_nothing_by_default(site):
     site.has_rounds = False
     site.run_until(100_690)

@@ -70,6 +70,11 @@ impl PartFetch {
         self.holders.iter().any(|holder| holder == name)
     }
 
+    /// Returns whether every holder has failed once.
+    pub fn has_asked_all(&self) -> bool {
+        self.failure_count >= self.holders.len()
+    }
+
     pub fn is_due(&self, unix_s: f64) -> bool {
         !self.pause_s.contains(&unix_s)
     }

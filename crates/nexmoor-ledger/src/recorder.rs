@@ -36,6 +36,8 @@ const PROBE_PAUSE_FACTOR: f64 = 3.0;
 
 /// At each end of a gap of old cycles, this many are probed. Each certificate that arrives names the round before it.
 const PROBED_GAP_END_COUNT: usize = 3;
+/// The least time between two searches of the cycles inside those gaps, where an epoch has broken that chain.
+const SEARCH_INTERVAL_S: f64 = 3600.0;
 
 /// What a recorder has to report.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -131,6 +133,9 @@ pub struct Recorder {
     probe_failure_count: usize,
     /// The cycles that provably had no binding round. A later decision may not show that, since its list is a superset.
     roundless_cycles: BTreeSet<u64>,
+    /// The cycles inside old gaps for which every holder has been asked since the Unix time `search_start_s`.
+    searched_cycles: BTreeSet<u64>,
+    search_start_s: f64,
     /// For the cycle of each verified round: the cycle of the binding round before it.
     previous_cycles: BTreeMap<u64, u64>,
     /// For the cycle of each verified round: its list of used cycles.
@@ -217,6 +222,8 @@ impl Recorder {
             probe_pause_s: 0.0..0.0,
             probe_failure_count: 0,
             roundless_cycles: BTreeSet::new(),
+            searched_cycles: BTreeSet::new(),
+            search_start_s: 0.0,
             previous_cycles: BTreeMap::new(),
             used_cycles: BTreeMap::new(),
             bound_cycles: BTreeSet::new(),
@@ -375,7 +382,35 @@ impl Recorder {
         let is_due = |cycle: u64| {
             cycle + PROBED_GAP_END_COUNT as u64 >= self.first_cycle || self.has_known_round(cycle, report)
         };
-        cycles.filter(|(cycle, is_probed)| *is_probed || is_due(*cycle)).map(|(cycle, _)| cycle).collect()
+        let (due, inner): (Vec<_>, Vec<_>) =
+            cycles.partition(|(cycle, is_probed)| *is_probed || is_due(*cycle));
+        let searched =
+            self.poll_searched_cycle(inner.into_iter().map(|(cycle, _)| cycle), report.mesh_unix_s);
+        BTreeSet::from_iter(due.into_iter().map(|(cycle, _)| cycle).chain(searched)).into_iter().collect()
+    }
+
+    /// Returns the one of `cycles` that is probed now, until each holder has been asked for it. The order bisects a gap, so a
+    /// long run of rounds is found early.
+    fn poll_searched_cycle(&mut self, cycles: impl Iterator<Item = u64>, unix_s: f64) -> Option<u64> {
+        let unsearched = cycles.filter(|cycle| !self.searched_cycles.contains(cycle));
+        let Some(cycle) = unsearched.max_by_key(|cycle| cycle.trailing_zeros()) else {
+            if (unix_s - self.search_start_s).abs() >= SEARCH_INTERVAL_S {
+                self.searched_cycles.clear();
+            }
+            return None;
+        };
+        if self.searched_cycles.is_empty() {
+            self.search_start_s = unix_s;
+        }
+        if self
+            .fetches
+            .get(&cycle)
+            .and_then(|fetch| fetch.parts.first())
+            .is_some_and(PartFetch::has_asked_all)
+        {
+            self.searched_cycles.insert(cycle);
+        }
+        Some(cycle)
     }
 
     /// Caches the agent's copy of the manifest with `version`, if it has one, so that the next holder's part verifies.

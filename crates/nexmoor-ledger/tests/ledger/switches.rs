@@ -80,6 +80,10 @@ fn a_round_that_a_rotation_of_the_operator_key_leaves_unfinished_is_recorded() {
     let previous = simulation.get_running_plan(NodeId(0));
     let plan = simulation.plan_key_rotation(&previous, KeyRole::Operator, Default::default()).unwrap();
     simulation.submit_plan(NodeId(0), &plan, Default::default()).unwrap().unwrap();
+    // Otherwise the heads may be concluded while the manifest spreads.
+    for node in (1..11).map(NodeId) {
+        simulation.submit_manifest(node, plan.mesh.get_manifest().version).unwrap().unwrap();
+    }
     let events = SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 400.0);
     let find_time_s = |is_selected: &dyn Fn(&CycleRow) -> bool| {
         events
@@ -129,6 +133,25 @@ fn the_cycles_between_a_power_failure_and_an_epoch_are_known_to_have_no_result()
 #[should_panic(expected = "a cycle counts as not recorded")]
 fn known_issue_a_cycle_that_no_quorum_has_run_through_before_an_epoch_counts_as_not_recorded() {
     assert!(verify_epoch_after_power_failure(190.0).gaps.is_empty(), "a cycle counts as not recorded");
+}
+
+/// Cycles 2 to 5 and 10 to 21 have no round, an epoch follows, and the recorder returns after two hours.
+#[test]
+fn the_old_rounds_between_an_outage_and_an_epoch_are_recorded() {
+    let scenario = build_short_scenario(4, 1, 300.0)
+        .add_fault(FaultKind::Crash, 0..4, 590.0, 2090.0)
+        .add_fault(FaultKind::Crash, 0..4, 2990.0, 4790.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_interval(&mut simulation, &file, 0.0, 30.0);
+    simulation.run_until(4791.0);
+    let previous = simulation.get_running_plan(NodeId(0));
+    let plan = simulation.plan_key_rotation(&previous, KeyRole::Operator, Default::default()).unwrap();
+    simulation.submit_manifest(NodeId(0), plan.mesh.get_manifest().version).unwrap().unwrap();
+    simulation.inject_fault(&Fault::new(FaultKind::Pause, 1..4, 4791.0, 6500.0)).unwrap();
+    record_interval(&mut simulation, &file, 14_000.0, 14_200.0);
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    let indexes = Vec::from_iter(rows.iter().map(|row| row.cycle - simulation.get_first_cycle()));
+    assert_eq!(indexes[..6], [0, 1, 6, 7, 8, 9]);
 }
 
 /// The valve claims cycle 0, and the switch ends the round of cycle 2. The valve may fail in that cycle, after which nothing
