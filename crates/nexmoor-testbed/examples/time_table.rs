@@ -156,6 +156,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         traces_rounds: true,
         lists_traced_events: true,
         has_waiting_clients: true,
+        starts_over_radio: true,
         ..SimulationOptions::new(seed)
     };
     let scenario = Scenario::read_directory(Path::new(directory), &[])?;
