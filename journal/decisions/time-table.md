@@ -90,11 +90,31 @@ The runs are `valley` on the `ideal` medium with cycles of 75 s, and 500 agents 
 An independent measurement of f040e541 on another seed had 29 to 44 s in warm cycles, and up to 48 s in the first. That commit was not run again on these machines.
 One frame needs 2.5 s to cross the first mesh without any loss, so a warm cycle takes about 4.5 times the limit. In the first 10 s of the last cycle, the machines computed for 22%, waited for the disk for 0.3%, lost 2.7% to the hypervisor, and were idle for 75%.
 
+## The first cycle at commit 073a53fe
+
+`valley`, 4,000 devices, seed 90802, with [the work on relays](relay-contention.md). The table's program now starts the mesh as the launcher does. Of 13 seeds, this one has the fifth slowest first cycle. Each cell is the first cycle, and then the second.
+
+| phase | half | 90% | last | long tail | all devices, first cycle, % | the 1% that send most, % | why the first cycle's last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| record at its collecting site | -8.8; -9.2 | -1.2; -1.3 | 2.4; 1.8 | 3.6; 3.1 | | | The readings' own times |
+| shard batch at its storing site | 3.2; 2.2 | 5.8; 3.3 | 11.2; 4.6 | 5.3; 1.3 | 0.1 / 0.7 / 0.0 / 3.8 | 3.4 / 20 / 0.0 / 63 | One batch of 451 B took 9.7 s for 14 hops. A warm one has 200 B, and takes about 1 s. |
+| batch at its computing site | 7.5; 4.4 | 12.5; 5.3 | 12.5; 5.3 | 0 | 0.0 / 0.3 / 0.0 / 1.2 | 1.2 / 13 / 0.0 / 44 | Waiting for that shard, and then for the delta |
+| summary at the root | 11.3; 6.6 | 15.3; 8.4 | 15.3; 8.4 | 0 | 0.0 / 0.2 / 0.0 / 0.9 | 1.4 / 5.8 / 0.0 / 30 | The same region |
+| proposal | | | 15.7; 8.7 | | 0.0 / 0.2 / 0.0 / 0.6 | 4.7 / 13 / 0.0 / 32 | |
+| the first device has settled | | | 21.5; 13.3 | | 0.0 / 0.6 / 0.0 / 2.2 | 1.3 / 12 / 0.0 / 32 | Waiting for others: the votes take 4.1 s. |
+| all stages settled | **24.7; 16.6** | **26.4; 18.5** | **28.5; 20.7** | **2.1; 2.1** | 1.5 / 3.1 / 0.1 / 12 | 2.0 / 20 / 0.1 / 55 | More hops: 17 to its storing site, and 43 from there |
+| **the window's end to the 90%** | | 26.4; 18.5 | | | 0.3 / 1.0 / 0.0 / 3.9 | 1.7 / 11 / 0.0 / 36 | |
+| **the limit** | | | **5.3** | | | | |
+
+So a first cycle takes 5.4 times the limit, and a warm one 3.9 times. Of the 7.8 s between them, 7.0 s lie before the proposal, and 6.6 s in the slowest shard batch.
+
 ## What stands in the way
 
 - **The healthy round is a serial chain of about 100 hops.** The slowest device's path above has 110, in 19 steps, against about 75 for one crossing of the mesh. At 0.18 s a hop that is 20 s. To reach twice the limit, a hop would have to cost 0.1 s, or the chain would have to lose the detours through the storing sites.
 - **A hop's time is collisions between hidden senders.** [About 30 link rules](link-recovery.md) gained nothing in whole runs. A chain is within 1.4 times its limit, and a merge point is five times below its own.
 - **The way down takes about 12 s at 4,000 devices,** and [its steps are serial for safety](way-down-bytes.md#what-stands-in-the-way).
-- **A mesh's first cycle** takes 25 to 45 s at 4,000 devices, now that the simulator [starts it as the launcher does](cold-starts.md). That cycle decides every case that is judged by its worst one.
+- **A mesh's first cycle** takes 25 to 35 s at 4,000 devices, or about 48 s if a missed record needs a second round. It decides every case that is judged by its worst one. A region's first table has 7 kB, of which 43% are random boot ids, and a median 4 kB of it leave the storing leader after the window.
+  Those longer frames collide. At commit 13730b97, a last batch took 1.8 s at the median, 5.1 s at the 90% and 7.1 s at the 97%, and the round waits for the slowest of 64. [No further variant](relay-contention.md#method) of the batches, routes or priorities shortened that.
+- **Even a first cycle as fast as a warm one would not meet 20 s on every seed.** Of 26 warm cycles, 11 took 20.3 to 21.9 s.
 - **A failover repeats the dead leader's work,** which [adds 9 to 20 s](link-state.md#what-stands-in-the-way). The death of the busiest relay in a first cycle added 11 to 37 s on five seeds.
 - **Jacobi was not changed.** At 1,000 devices, five exchanges between shards take 13 s, and its check crosses the center again in 10 s. On seed 61001, the default took 39.6 and 36.3 s at cc3574b1. Overlaps of 8 and 14 took 3 to 6 s longer, and `block_jacobi` 38.4 and 38.7 s.

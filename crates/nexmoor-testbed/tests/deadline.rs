@@ -4,6 +4,7 @@ use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_plan::NewEpoch;
 use nexmoor_testbed::check::{CheckOptions, CycleReport, check_history};
+use nexmoor_testbed::cpu::CpuProfile;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use nexmoor_testbed::scenario::Scenario;
@@ -16,7 +17,11 @@ fn create_options(node_count: usize) -> GenerateOptions {
 
 /// Runs `scenario`, asserts its safety, and returns the report of its first cycle.
 fn measure_cycle(scenario: &Scenario, seed: u64) -> CycleReport {
-    let mut simulation = Simulation::new(scenario, seed).unwrap();
+    measure_cycle_with(scenario, SimulationOptions::new(seed))
+}
+
+fn measure_cycle_with(scenario: &Scenario, options: SimulationOptions) -> CycleReport {
+    let mut simulation = Simulation::with_options(scenario, options).unwrap();
     simulation.run_to_end();
     simulation.abandon_submissions();
     let mut report =
@@ -97,6 +102,24 @@ fn streaming_sensors_on_a_slow_radio_meet_the_deadline() {
 #[should_panic(expected = "the deadline is missed")]
 fn known_issue_40000_devices_miss_the_deadline() {
     assert_deadline(GenerateOptions { kind: Kind::Valley, ..create_options(40_000) });
+}
+
+/// Only some seeds also miss the deadline.
+#[test]
+#[ignore = "needs minutes of CPU time"]
+#[should_panic(expected = "the target of 20 s is missed")]
+fn known_issue_the_first_cycle_of_4000_devices_misses_its_target() {
+    let scenario = generate_scenario(&GenerateOptions {
+        kind: Kind::Valley,
+        radio_profile: "wisun".into(),
+        medium: Medium::Hopping,
+        cpu_profile: CpuProfile::CortexA,
+        ..create_options(4000)
+    })
+    .unwrap();
+    let options = SimulationOptions { starts_over_radio: true, ..SimulationOptions::new(1) };
+    let cycle = measure_cycle_with(&scenario, options);
+    assert!(cycle.settle_max_s <= Some(20.0), "the target of 20 s is missed: {:?}", cycle.settle_max_s);
 }
 
 #[test]
