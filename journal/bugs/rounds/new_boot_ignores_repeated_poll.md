@@ -10,4 +10,4 @@ A developer found it while tracing second rounds in the first cycle of `valley` 
 
 **Test.** `a_repeated_poll_of_the_shard_repairs_the_lost_record_of_a_new_boot`.
 
-**Open.** That fix did not repair seed 90812 of the independent generator, which still takes 48 s in two rounds. Devices 1899 and 1968, both neighbors of the corrupt leader 2039, get four polls of its successor and transmit no record until they are told that they are absent. So those two have another cause, which is not known.
+**Open.** That fix did not repair seed 90812 of the independent generator, which still takes 48 s in two rounds. Devices 1899 and 1968, both neighbors of the corrupt leader 2039, get four polls of its successor and transmit no record until they are told that they are absent. A log of 1968 shows that the polls reach its participant, and that its submitter takes no action. The suspect is the other branch of `Submitter::is_on_way`, which trusts the reported queues without a limit of its own. That is not confirmed.
