@@ -86,7 +86,9 @@ It is one run of `measure_billing`: `calm`, `wisun`, `cortex_a`, seed 7, with th
 | the binding rounds meanwhile | 18.1 to 23.1 s; before the recorder's return, 17.7 to 23.3 s |
 | deliveries from after the return that were unbilled then | 39,000, and 21,000 three cycles later, when the run ended |
 
-That run gave health reports a smaller share. It made a saturated mesh of 40 devices bind fewer cycles, so the shares are unchanged, and the health sweep and the traces wait during this phase instead. The replicas' backlog also waits for the new deliveries now. Neither change was measured at this size.
+Health reports now get an eighth of the share of delivery reports, as in that run. With equal shares, the recorder of 100 devices without BLS keys fell behind at a period of 30 s.
+I had withdrawn that change once, since a saturated mesh of 40 devices bound fewer cycles with it. That was a wrong guess: the same test later failed with the former shares too.
+Since the run, the health sweep and the traces wait during this phase, and the replicas' backlog waits for the new deliveries. Neither was measured at this size.
 
 ### What is still missed
 

@@ -78,8 +78,9 @@ impl Share {
     /// Returns the relative size. Old rounds last for three days, and a bill needs only the reports.
     fn get_weight(self) -> u32 {
         match self {
-            Self::Rounds => 48,
-            Self::Health | Self::Reports => 12,
+            Self::Rounds => 96,
+            Self::Reports => 24,
+            Self::Health => 3,
             Self::OldRounds => 1,
         }
     }
