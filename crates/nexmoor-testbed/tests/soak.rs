@@ -5,7 +5,7 @@
 use nexmoor_core::NodeId;
 use nexmoor_core::archive::RETENTION_TIME;
 use nexmoor_testbed::fault::{Fault, FaultKind};
-use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::random::create_generator;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
@@ -116,4 +116,40 @@ fn known_issue_the_heap_exceeds_its_target_late_in_a_round_of_4000_devices() {
     let [heap, archive] = measure_heap(&mut simulation, nodes);
     println!("4000 devices: heap {heap:?}");
     assert!(heap.max + archive.max < MAX_HEAP_BYTES, "the heap exceeds its target: {heap:?}, {archive:?}");
+}
+
+/// Returns the heap of a collecting site's fourth member after 17 cycles. The first `victim_count` members fail five cycles
+/// apart, and return together in the eleventh.
+fn measure_member_heap(victim_count: usize) -> usize {
+    let options = GenerateOptions {
+        cycle_count: 17,
+        cycle_duration_s: CYCLE_DURATION_S,
+        input_window_s: 5.0,
+        topology: Some(Topology::Grid),
+        overrides: vec![("groundwater.method".into(), "direct".into()), ("shard_size".into(), "40".into())],
+        ..GenerateOptions::new(Kind::Ideal, 64, 1)
+    };
+    let mut simulation = Simulation::new(&generate_scenario(&options).unwrap(), 1).unwrap();
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let count_seats =
+        |node: &NodeId| configuration.list_committees().filter(|other| other.contains(*node)).count();
+    let sites = configuration.collecting_sites.values().map(|site| &site.members);
+    let members = sites.min_by_key(|members| members.iter().map(count_seats).sum::<usize>()).unwrap();
+    for (index, victim) in members[..victim_count].iter().enumerate() {
+        let at_s = (5 * index + 1) as f64 * CYCLE_DURATION_S - 10.0;
+        let fault = Fault::new(FaultKind::Crash, [victim.0], at_s, 11.0 * CYCLE_DURATION_S - 10.0);
+        simulation.inject_fault(&fault).unwrap();
+    }
+    simulation.run_to_end();
+    measure_heap(&mut simulation, members[3..4].iter().copied())[0].max
+}
+
+/// A former signer keeps about 75 kB of references, and would keep 80 kB more of signed records.
+#[test]
+fn a_collecting_member_frees_the_records_of_former_leaders() {
+    let [plain_bytes, later_bytes] = [0, 2].map(measure_member_heap);
+    assert!(
+        later_bytes < plain_bytes + 115_000,
+        "the heap has {later_bytes} bytes, and {plain_bytes} without a failover"
+    );
 }

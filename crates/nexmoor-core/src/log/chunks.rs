@@ -127,6 +127,14 @@ impl ChunkStore {
         self.chunks.values_mut().for_each(|held| held.retain(|(_, _, (round, _))| *round >= previous));
     }
 
+    /// Drops the chunks that have arrived before `time`. A signer fetches one that a leader names again.
+    pub fn expire_chunks(&mut self, time: Instant) {
+        self.chunks.retain(|_, held| {
+            held.retain(|(_, _, (_, arrival))| *arrival >= time);
+            !held.is_empty()
+        });
+    }
+
     fn find_chunk(&self, id: ChunkId) -> Option<&Chunk> {
         self.chunks.values().flatten().find(|(other, ..)| *other == id).map(|(_, chunk, _)| chunk)
     }

@@ -473,6 +473,9 @@ impl ShardMember {
     pub fn advance_member(&mut self, runtime: &mut Runtime, latest: Option<(Round, &RoundHeader)>) {
         if self.shown_round.0 != latest.map(|(round, _)| round) {
             self.shown_round = (latest.map(|(round, _)| round), runtime.environment.now);
+            let environment = &runtime.environment;
+            let max_age = environment.mesh.get_policy().period.max(environment.timing.get_round_timeout());
+            self.chunks.expire_chunks(environment.now.saturating_sub(max_age));
             self.is_degraded =
                 latest.is_some_and(|(_, header)| is_degraded(&runtime.environment.mesh, header));
             self.is_first_cycle =
