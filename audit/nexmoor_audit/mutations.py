@@ -186,6 +186,9 @@ def list_valve_mutations(analysis: Analysis, ledger: Ledger) -> Iterator[tuple[s
     yield "a claim is forgotten", claims.check_reports, edit_replies("delivery", lambda _: {"granted": None})
     reports = [replace(item, status=200) for item in record.list_exchanges("delivery")]
     yield "a report is changed", claims.check_reports, replace(record, exchanges=reports)
+    refusals = [replace(item, status=422, reply={"code": "unknown_claim"}) for item in reports]
+    refused = replace(record, exchanges=[*record.list_exchanges("claim"), *refusals])
+    yield "an intact disk knows no claim", claims.check_reports, refused
     yield "the ledger has other shares", billing.check_ledger_rounds, scale_column("allocated", 1.0001)
     yield (
         "the ledger lacks a cycle",

@@ -34,9 +34,12 @@ class Valves:
                 return exchange
 
     def send_report(self, device: int, generator: random.Random, body: dict[str, Any]) -> None:
-        """Sometimes repeats the report, with the same volume or another."""
-        self.send_until_answered("delivery", device, "POST /v1/deliveries", body)
-        if generator.random() < 0.4 and not self.clients.stop_event.wait(generator.uniform(0, 3)):
+        """Repeats the report with `age_s` if its claim is lost. Otherwise it sometimes does, with any volume."""
+        report = self.send_until_answered("delivery", device, "POST /v1/deliveries", body)
+        if report.reply.get("code") == "unknown_claim":
+            body = {"claim_id": body["claim_id"], "delivered": body["delivered"], "age_s": 1}
+            self.send_until_answered("delivery", device, "POST /v1/deliveries", body)
+        elif generator.random() < 0.4 and not self.clients.stop_event.wait(generator.uniform(0, 3)):
             body = body | {"delivered": body["delivered"] + generator.choice([0, 100])}
             self.send_until_answered("delivery", device, "POST /v1/deliveries", body)
 
@@ -48,7 +51,9 @@ class Valves:
             self.granted_devices.add(device)
             self.clients.stop_event.wait(generator.uniform(0, 8))
             if generator.random() < 0.4:
-                self.send_until_answered("claim", device, route, body)
+                # An agent that has lost its disk meanwhile may grant the id again, in a later cycle.
+                retry = self.send_until_answered("claim", device, route, body)
+                claim = retry if retry.status == 200 else claim
             # The remaining claims stand for a valve that crashed before its report.
             if generator.random() < 0.85:
                 volume = claim.reply["granted"] * generator.choice([0, 1, 1, generator.random()])

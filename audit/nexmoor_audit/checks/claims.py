@@ -117,17 +117,19 @@ def check_reports(analysis: Analysis) -> Iterator[str]:
             report.status == 507 and record.overlaps_outage(report, "full_disk")
         ):
             continue
-        # An agent that has lost its disk since the grant knows no such claim, and refuses its report.
+        # An agent that has lost its disk since the grant knows no such claim. It must accept the repetition with `age_s`.
         if (
             grant
+            and "age_s" not in body
             and (report.status, report.reply.get("code")) == (422, "unknown_claim")
             and record.has_lost_disk(report.device, grant.start_s, report.end_s)
         ):
+            del first_reports[body["claim_id"]]
             continue
         expected = 200 if first.request["body"] == body else 409
         if report.status != expected and not record.has_lost_disk(report.device, first.start_s, report.end_s):
             yield f"{format_context(report)}: status is {report.status}; expected {expected}"
-        if grant and report.status == 200:
+        if grant and report.status == 200 and "cycle" in body:
             is_forgotten = report.reply["granted"] is None
             if report.reply["cycle"] != body["cycle"] or (
                 is_forgotten and not record.has_lost_disk(report.device, grant.start_s, report.end_s)

@@ -196,16 +196,22 @@ fn packed_reports_keep_their_bits_and_their_encoding_is_frozen() {
 
 #[test]
 fn a_delivery_in_a_batch_takes_little_more_than_the_digits_of_its_volume_and_its_short_id() {
-    let measure_batch = |convert_volume: fn(f64) -> f64| {
+    let measure_batch = |has_ids: bool, convert_volume: fn(f64) -> f64| {
         let create_row = |index: u32| {
-            let id = Digest::compute("claim id", &index).to_prefix();
+            let id = if has_ids { Digest::compute("claim id", &index).to_prefix() } else { GRANT_ID };
             let report = create_delivery_with_id(id, convert_volume(draw_volume(index.into())));
             (NodeId(1000 + index), report.remove_reported_grants())
         };
         pack_reports(&Vec::from_iter((0..62).map(create_row))).len()
     };
-    let lengths = [measure_batch(|volume| libm::round(volume * 1e3) / 1e3), measure_batch(|volume| volume)];
-    assert!(lengths[0] < 62 * (2 + 3) + 30 && lengths[1] < 62 * (7 + 3) + 50, "{lengths:?}");
+    let [plain, lengths] = [false, true].map(|has_ids| {
+        [
+            measure_batch(has_ids, |volume| libm::round(volume * 1e3) / 1e3),
+            measure_batch(has_ids, |volume| volume),
+        ]
+    });
+    assert!(plain[0] < 62 * 2 + 30 && plain[1] < 62 * 7 + 30, "{plain:?}");
+    assert!((0..2).all(|index| lengths[index] <= plain[index] + 62 * 3 + 16), "{lengths:?} and {plain:?}");
 }
 
 #[test]

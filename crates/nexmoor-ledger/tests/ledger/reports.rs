@@ -152,20 +152,33 @@ fn new_reports_arrive_while_the_recorder_fills_a_gap_of_many_rounds() {
     assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
 }
 
-#[test]
-fn a_shard_whose_planned_site_is_dead_sends_its_reports_with_their_own_signatures() {
-    let scenario = build_fleet_scenario(6);
+/// Asserts that every delivery is billed while `dead_count` members of a collecting site are dead. Returns the signed bytes.
+fn bill_without_site_members(dead_count: usize, aggregates_signatures: bool) -> usize {
+    let mut scenario = build_fleet_scenario(6);
+    scenario.deployment.aggregates_signatures = Some(aggregates_signatures);
     let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
     let site =
         mesh.get_first_configuration().get_collecting_site(&mesh, mesh.get_shards()[1]).members.clone();
-    let failed = site.iter().map(|node| node.0);
+    let failed = site.iter().take(dead_count).map(|node| node.0);
     let scenario = scenario.add_fault(FaultKind::Crash, failed, 40.0, Fault::NEVER_S);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     let mut recorder = file.create_recorder();
     record_until(&mut simulation, &mut recorder, 150.0);
     let total = deliver_fleet_water(&mut simulation);
     record_until(&mut simulation, &mut recorder, 299.0);
-    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9 && count_signed_bytes(&file) > 30 * 100);
+    assert!((sum_volumes(&file).delivered - total).abs() < 1e-9);
+    count_signed_bytes(&file)
+}
+
+#[test]
+fn a_shard_whose_planned_site_is_dead_sends_its_reports_with_their_own_signatures() {
+    assert!(bill_without_site_members(5, true) > 30 * 100);
+}
+
+#[test]
+fn a_shard_whose_planned_site_has_lost_its_quorum_is_billed_with_and_without_bls_keys() {
+    bill_without_site_members(3, true);
+    assert!(bill_without_site_members(3, false) > 30 * 100);
 }
 
 /// Records the first cycle, and lets the fleet deliver in eight more until 740 s. Also returns the delivered volume.

@@ -16,7 +16,8 @@ use crate::{Hashed, assert_counterexample, assert_invariants};
 const RECORD_VERSIONS_ADVANCE: &str = "an entry's record versions only move forward";
 const INPUTS_ADVANCE: &str = "an entry's input is never replaced by an older one";
 const STORED_INPUTS_COUNT: &str = "on an intact disk, no stored input is refused or discarded";
-const NEWER_INPUTS_STAY: &str = "no disk discards an input that got a 202 and is newer than the table's";
+const NEWER_INPUTS_STAY: &str =
+    "no confirmed disk, and no boot that has stored it, discards an input newer than the table's";
 const ROUNDS_ADVANCE: &str = "a boot is confirmed by a later round than any that an earlier boot knew";
 const WORKFLOW: &str = r#"
 input = [{ name = "serial", minimum = 0, maximum = 9 }]
@@ -76,8 +77,6 @@ struct State {
     is_reset: bool,
     /// The latest input that a table has held.
     counted_serial: Option<u64>,
-    /// A bit for each serial that got `disk_unconfirmed` in place of a 202.
-    unconfirmed_serial_mask: u8,
     /// The latest round that an earlier boot can have known.
     boot_round: Round,
     has_discarded_input: bool,
@@ -186,11 +185,13 @@ impl Device {
             is_disputed: entry.0.is_disputed(),
             is_preferred: is_history_lost || self.is_weakened(Weakening::PreferredEntry),
         });
-        let stored_serial = input.as_ref().and_then(|input| Some(input.reading.values.as_ref()?[0] as u64));
+        // An input that got `disk_unconfirmed` may be discarded, but only if a restart precedes its disk's first confirmation.
+        let protected_input =
+            input.as_ref().filter(|input| !is_history_lost || input.id.boot == Boot([state.counts[0]; 6]));
+        let stored_serial = protected_input.and_then(|input| Some(input.reading.values.as_ref()?[0] as u64));
         let is_discarded = state.boot.confirm_boot(round, held, (&mut input, &mut ancestry));
         state.has_discarded_input |= is_discarded;
         state.disk = Hashed::new((input, ancestry, false));
-        let stored_serial = stored_serial.filter(|serial| state.unconfirmed_serial_mask >> serial & 1 == 0);
         if round <= state.boot_round {
             state.violation = Some(ROUNDS_ADVANCE);
         } else if (state.has_discarded_input || state.boot.has_conflict()) && self.keeps_stored_inputs(state)
@@ -222,7 +223,6 @@ impl Model for Device {
             has_rollback: false,
             is_reset: false,
             counted_serial: None,
-            unconfirmed_serial_mask: 0,
             boot_round: Round(0),
             has_discarded_input: false,
             violation: None,
@@ -271,7 +271,6 @@ impl Model for Device {
                 ancestry.remember_record_version(id);
                 let reading = Reading::new(Some(vec![serial.into()]), 0);
                 state.disk = Hashed::new((Some(Input { id, reading }), ancestry, *is_history_lost));
-                state.unconfirmed_serial_mask |= u8::from(*is_history_lost) << serial;
                 state.durable_disk = state.disk.clone();
                 state.boot.handle_stored_input();
             }

@@ -37,22 +37,34 @@ fn a_link_has_one_frame_in_flight_from_a_timeout_until_an_acknowledgment() {
     assert_eq!((senders, network.get_messages(1).count()), (std::vec![0, 1, 0, 0, 0, 1], 4));
 }
 
+/// Sends 30 messages at `loss`, and returns whether the link is then overloaded. With `has_stalls`, frames are also delayed, as
+/// by a MAC that loses others in spite of its retries.
+fn measure_overload(network: &mut Network, loss: f64, has_stalls: bool) -> bool {
+    set_loss(network, loss);
+    network.mean_stall_interval = has_stalls.then_some(Duration::from_millis(600));
+    for _ in 0..30 {
+        network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
+        network.run_until_idle();
+    }
+    network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
+    network.nodes[0].links.is_overloaded()
+}
+
 #[test]
 fn frequent_timeouts_are_an_overload_only_under_mac_retries_and_only_while_they_last() {
     for (radio, expected) in [(WISUN, [true, false]), (Radio { mac_retry_count: 0, ..WISUN }, [false; 2])] {
         let mut network = Network::connect_nodes(radio, 1, &[(0, 1, 0.0)]);
-        let verdicts = [0.35, 0.0].map(|loss| {
-            set_loss(&mut network, loss);
-            // A MAC that loses frames in spite of its retries delays the others.
-            network.mean_stall_interval = (loss > 0.0).then_some(Duration::from_millis(600));
-            for _ in 0..30 {
-                network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
-                network.run_until_idle();
-            }
-            network.send_message(0, 0, 0, Priority::Critical, &[0; 200]);
-            network.nodes[0].links.is_overloaded()
-        });
+        let verdicts = [0.35, 0.0].map(|loss| measure_overload(&mut network, loss, loss > 0.0));
         assert_eq!(verdicts, expected, "mac_retry_count {}", radio.mac_retry_count);
+    }
+}
+
+/// Punctual losses show that the declared retries do not take place.
+#[test]
+fn neither_losses_nor_delays_alone_are_an_overload() {
+    for (loss, has_stalls) in [(0.35, false), (0.0, true)] {
+        let mut network = Network::connect_nodes(WISUN, 1, &[(0, 1, 0.0)]);
+        assert!(!measure_overload(&mut network, loss, has_stalls), "loss {loss}, has_stalls {has_stalls}");
     }
 }
 
