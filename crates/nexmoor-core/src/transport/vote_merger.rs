@@ -165,6 +165,24 @@ mod tests {
         assert!(!merger.absorb_vote(&mut environment, &create_vote(Digest::default(), 2)));
     }
 
+    /// A request of over 4,000 bytes reaches a relay only as fragments.
+    #[test]
+    #[should_panic(expected = "the vote is diverted")]
+    fn known_issue_a_ballot_diverts_the_votes_on_a_repeated_request_in_fragments() {
+        let (mut merger, mut environment) = create_merger();
+        let request =
+            Request { author: environment.node, statement: Digest::default(), body: RequestBody::Probe };
+        let bytes = crate::crypto::encode_value(&Item::Request(environment.sign_value(request).into()));
+        let fragment = crate::wire::Fragment { id: [0; 4], index: 0, count: 2, is_critical: true, bytes };
+        let envelope =
+            Envelope { is_repetition: true, ..Envelope::new(Vec::new(), Item::Fragment(fragment)) };
+        merger.handle_request(&environment, &envelope, &Route::new(environment.node));
+        assert!(
+            !merger.absorb_vote(&mut environment, &create_vote(Digest::default(), 1)),
+            "the vote is diverted"
+        );
+    }
+
     #[test]
     fn a_ballot_that_follows_a_repeated_request_diverts_no_vote_on_its_statement() {
         for (repeated_statement, expected) in

@@ -224,19 +224,29 @@ fn truncate_phase_results<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>)
     }
 }
 
-#[test]
-fn holders_that_omit_conclusions_hide_no_allocation_and_lose_to_one_complete_copy() {
+/// Records one cycle from holders of which all but `honest_count` apply `alter_part`. Returns the numbers of valid and of
+/// unfinished cycles.
+fn record_round(honest_count: usize, alter_part: fn(PartKey, &mut Vec<u8>)) -> (usize, usize) {
     // A solve with shortened values takes a phase of its own, after that of the allocation.
     let scenario = build_scenario(9, 1, &[("groundwater.value_bytes", "7")]);
-    let record_round = |honest_count: usize, alter_part| {
-        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-        let mut corrupt_holders = simulation.get_mesh().get_first_configuration().regions[0].list_members();
-        corrupt_holders.truncate(corrupt_holders.len() - honest_count);
-        SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
-            .record_until(&mut file.create_recorder(), 100.0);
-        let verification = file.verify_against(&simulation).unwrap();
-        (verification.valid_cycle_count, verification.unfinished_cycles.len())
-    };
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let mut corrupt_holders = simulation.get_mesh().get_first_configuration().regions[0].list_members();
+    corrupt_holders.truncate(corrupt_holders.len() - honest_count);
+    SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+        .record_until(&mut file.create_recorder(), 100.0);
+    let verification = file.verify_against(&simulation).unwrap();
+    (verification.valid_cycle_count, verification.unfinished_cycles.len())
+}
+
+#[test]
+#[should_panic(expected = "a finished round is listed as unfinished")]
+fn known_issue_holders_that_all_omit_later_stages_make_a_cycle_look_unfinished() {
+    let (_, unfinished_count) = record_round(0, truncate_phase_results::<1>);
+    assert_eq!(unfinished_count, 0, "a finished round is listed as unfinished");
+}
+
+#[test]
+fn holders_that_omit_conclusions_hide_no_allocation_and_lose_to_one_complete_copy() {
     assert_eq!(record_round(0, truncate_phase_results::<0>), (0, 0));
     assert_eq!(record_round(0, truncate_phase_results::<1>), (1, 1));
     assert_eq!(record_round(1, truncate_phase_results::<1>), (1, 0));

@@ -129,16 +129,31 @@ fn breakpoints_that_exceed_a_payload_cost_only_sweeps() {
     }
 }
 
-#[test]
-fn a_large_zone_may_have_devices_of_all_255_groups() {
+/// Returns 8,000 devices whose first quarter has all 255 groups, with their inputs and caps.
+fn build_district_of_255_groups() -> (District, Box<Inputs>, Vec<Option<f64>>) {
     let mut generator = create_generator(3);
     let inputs = Distribution::Valley.sample_inputs(&mut generator, 8000);
-    // The first quarter of the mesh has every group.
     let groups = (0..255).map(|group| Vec::from_iter(7 * group..7 * group + 7));
     let district = District { groups: [Vec::from_iter(0..8000)].into_iter().chain(groups).collect() };
     let caps = district.sample_caps(&inputs, || generator.random_range(0.2..0.9));
+    (district, inputs.into(), caps)
+}
+
+#[test]
+fn a_large_zone_may_have_devices_of_all_255_groups() {
+    let (district, inputs, caps) = build_district_of_255_groups();
     for cost in [QUADRATIC, FAIRNESS] {
         assert!(check_district(&district, &inputs, &caps, cost).1 < 1e-6);
+    }
+}
+
+#[test]
+#[should_panic(expected = "lower region_size")]
+fn known_issue_a_region_with_devices_of_all_255_groups_ends_as_a_processor_error() {
+    let (district, inputs, caps) = build_district_of_255_groups();
+    for cost in [QUADRATIC, FAIRNESS] {
+        let workflow = format!("region_size = 2000\n{}", district.build_workflow(cost));
+        Driver::new(&workflow, inputs.len(), &build_registry()).unwrap().run_round(&inputs, &caps).unwrap();
     }
 }
 

@@ -406,14 +406,25 @@ fn count_capped_phases(
     rounds.iter().map(|round| round.phase_count).collect()
 }
 
-#[test]
-fn nested_caps_hit_after_a_first_round_and_a_closed_farm_gets_nothing() {
+/// Returns the phases of four rounds under nested caps, of which one is 0.
+fn count_phases_under_nested_caps() -> Vec<usize> {
     let (mut generator, mut inputs) = (create_generator(10), sample_valley(10));
     let district = District::generate(&mut generator, (0..100).collect(), &[2, 3]);
     district.groups[3].iter().for_each(|device| inputs[*device].as_mut().unwrap()[2] = 0.0);
     let mut caps = district.sample_caps(&inputs, || generator.random_range(0.5..1.0));
     (caps[0], caps[3]) = (Some(compute_quota(&inputs, 0.55)), Some(0.0));
-    let phase_counts = count_capped_phases(&district, inputs, &mut caps, 10);
+    count_capped_phases(&district, inputs, &mut caps, 10)
+}
+
+#[test]
+#[should_panic(expected = "the first round takes a phase")]
+fn known_issue_the_first_round_under_caps_misses_its_guess() {
+    assert_eq!(count_phases_under_nested_caps()[0], 0, "the first round takes a phase");
+}
+
+#[test]
+fn nested_caps_hit_after_a_first_round_and_a_closed_farm_gets_nothing() {
+    let phase_counts = count_phases_under_nested_caps();
     assert!(matches!(phase_counts[..], [1 | 2, 0, 0, 0 | 1]), "{phase_counts:?}");
 }
 

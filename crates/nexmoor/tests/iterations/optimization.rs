@@ -1,5 +1,6 @@
 //! ADMM, gradient tracking and COLA.
 
+use nexmoor_core::manifest::{Medium, Radio};
 use std::path::Path;
 use std::time::Duration;
 
@@ -154,6 +155,30 @@ fn assert_settles_on_zero(settings: &str) {
 #[test]
 fn cola_settles_if_the_lasso_makes_every_element_zero() {
     assert_settles_on_zero("processor = 'cola'\ncolumn = ['a']\ntarget = [1]\nridge = 2\nlasso = 2");
+}
+
+/// The exact product of the doubles 0.1 and 3 exceeds the double 0.3 by 3e-17.
+#[test]
+#[should_panic(expected = "the inputs [0.1, -0.1, 0.05, -0.05] do not settle")]
+fn known_issue_cola_does_not_settle_on_an_optimum_within_rounding_of_zero() {
+    let settings = "processor = 'cola'\ncolumn = ['a']\ntarget = [3]\nridge = 2\nlasso = 0.3";
+    assert_eq!(settle_ring(settings, [0.099, -0.099, 0.05, -0.05]), [0.0]);
+    settle_ring(settings, [0.1, -0.1, 0.05, -0.05]);
+}
+
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn known_issue_admm_of_the_solar_farm_misses_the_deadline_on_the_default_radio() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/solar-farm");
+    let mut scenario = Scenario::read_directory(&directory, &[]).unwrap();
+    let radio = nexmoor::plan::get_radio_profile("wisun").unwrap();
+    scenario.deployment.radio = Radio { medium: Medium::Hopping, ..radio };
+    scenario.deployment.workflow.policy.period = Duration::from_secs(300);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(scenario.get_input_window_s());
+    simulation.run_for(30.0);
+    assert_eq!(get_answer(&simulation, 0, 0).reason, None, "the mean is not settled");
+    assert_ne!(get_answer(&simulation, 0, 1).reason, Some(Reason::InProgress), "the deadline is missed");
 }
 
 #[test]

@@ -337,6 +337,25 @@ fn an_outage_does_not_pass_for_the_correction_of_a_backward_step() {
     }
 }
 
+/// Every device restarts across the correction, so the proposer states no forward step, as a corrupt one may.
+#[test]
+#[should_panic(expected = "the heads stay partial")]
+fn known_issue_a_proposer_that_states_no_forward_step_keeps_the_heads_partial() {
+    let mut deployment = build_district("never", 0.0);
+    deployment.workflow.policy.period = Duration::from_secs(300);
+    let mut simulation = Run::new(&deployment).simulation;
+    let nodes = list_devices(&simulation);
+    simulation.run_until(625.0);
+    step_clocks(&mut simulation, &nodes, -370.0);
+    simulation.run_until(689.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 1.5);
+    simulation.run_until(690.0);
+    step_clocks(&mut simulation, &nodes, 370.0);
+    simulation.run_until(1498.0);
+    let reason = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[GROUNDWATER].reason;
+    assert_ne!(reason, Some(Reason::ClockBehindState), "the heads stay partial");
+}
+
 #[test]
 fn clocks_that_are_set_in_several_steps_continue_the_state() {
     let mut run = Run::new(&build_district("never", 0.0));
@@ -803,5 +822,36 @@ fn every_method_keeps_a_years_errors_within_the_tolerance() {
         let answer = &run.simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[GROUNDWATER];
         assert_eq!(answer.method, Some(method));
         assert!(yearly_error > 0.0 && yearly_error < 0.5e-6, "{method}: {yearly_error}");
+    }
+}
+
+/// The operator changes the quota every 7 s, and some device has a new reading every second.
+#[test]
+#[should_panic(expected = "every extra round of the cycle is pending")]
+fn known_issue_commands_keep_the_extra_rounds_pending_under_a_low_duty_cycle() {
+    let mut deployment = build_district("never", 0.0);
+    deployment.radio.duty_cycle_ppm = Some(80_000);
+    let simulation = &mut Run::new(&deployment).simulation;
+    let mut index = 0;
+    for cycle in 0..30 {
+        let mut reasons = std::collections::BTreeMap::new();
+        for _ in 0..PERIOD_S as u32 {
+            index += 1;
+            let node = NodeId(index % DEVICE_COUNT as u32);
+            if index % 7 == 0 {
+                simulation.submit_parameter(node, "quota", f64::from(900 + index)).ok();
+            }
+            simulation.submit_input(node, &[0.0, f64::from(2 + index % 5), 0.25]).unwrap();
+            simulation.run_for(1.0);
+            let agent = simulation.get_agent(NodeId(0)).unwrap();
+            let answer = &agent.get_answers()[BALANCE];
+            if agent.get_binding_answers().first().is_some_and(|binding| binding.round < answer.round) {
+                *reasons.entry(answer.round).or_insert(false) |= answer.reason == Some(Reason::StatePending);
+            }
+        }
+        assert!(
+            reasons.len() < 2 || reasons.values().any(|is_pending| !is_pending),
+            "every extra round of the cycle is pending: {reasons:?} in cycle {cycle}"
+        );
     }
 }

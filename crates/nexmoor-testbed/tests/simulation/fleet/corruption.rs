@@ -201,3 +201,32 @@ fn known_issue_a_switch_waits_for_the_only_holder_of_a_decided_table() {
     assert!(settles_with_sole_holder(false), "the switch fails with an honest holder");
     assert!(settles_with_sole_holder(true), "the switch waits for the withheld table");
 }
+
+/// Device 5 raises the serial every 10 s, although it has the manifest.
+#[test]
+#[should_panic(expected = "the switch is postponed")]
+fn known_issue_a_device_that_feigns_a_download_postpones_the_switch() {
+    let scenario = create_scenario();
+    let [plain_s, faulty_s] = [false, true].map(|is_feigned| {
+        let mut simulation = start_simulation(&scenario, 1);
+        submit_update(&mut simulation, &scenario.deployment, 0);
+        for serial in 1..=u8::MAX {
+            if simulation.wait_until(10.0, |simulation| simulation.get_manifest_version(NodeId(0)) == 2) {
+                break;
+            }
+            // A new session makes the agent send a transfer message.
+            add_fault(&mut simulation, FaultKind::Crash, 5, 0.05);
+            simulation.run_for(0.051);
+            let firmware = TransferFirmware(move |message| {
+                Vec::from_iter(
+                    [message]
+                        .into_iter()
+                        .chain(is_feigned.then_some(TransferMessage::Postponement { version: 2, serial })),
+                )
+            });
+            simulation.update_agent(NodeId(5), |agent, _| agent.set_outbound_filter(Box::new(firmware)));
+        }
+        simulation.get_time_s()
+    });
+    assert!(faulty_s <= plain_s + 120.0, "the switch is postponed by {:.0} s", faulty_s - plain_s);
+}

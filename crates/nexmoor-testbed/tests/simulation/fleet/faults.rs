@@ -328,3 +328,21 @@ fn a_switch_survives_the_loss_of_two_sites_after_its_check() {
         list_binding_rounds(&simulation);
     }
 }
+
+#[test]
+#[should_panic(expected = "no round follows the switch")]
+fn known_issue_no_round_follows_a_switch_if_six_council_members_fail_after_its_check() {
+    let scenario = create_dense_scenario();
+    let [tolerated, excessive] = [5, 6].map(|dead_count| {
+        let mut simulation = start_simulation(&scenario, 1);
+        let council = simulation.get_mesh().get_first_configuration().council.members.clone();
+        let (entry, dead) = (council[0], &council[council.len() - dead_count..]);
+        submit_update(&mut simulation, &scenario.deployment, entry.0);
+        dead.iter().for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device.0, 1e6));
+        simulation.run_for(300.0);
+        assert_eq!(simulation.get_manifest_version(entry), 2);
+        list_answers(&simulation).any(|answer| get_version(answer) == 2)
+    });
+    assert!(tolerated, "the control with five dead members failed");
+    assert!(excessive, "no round follows the switch");
+}

@@ -212,3 +212,50 @@ fn publications_that_use_up_the_budget_of_their_relays_leave_a_recorder_its_airt
     }
     assert_eq!(holder, 16, "the part of device {holder} has not arrived in 60 s");
 }
+
+/// Every publisher is within its own budget.
+#[test]
+#[should_panic(expected = "a value arrived after")]
+fn known_issue_publications_beyond_the_budget_of_their_relays_arrive_minutes_old() {
+    let mut scenario = create_mesh(32, 0.0);
+    scenario.deployment.radio.duty_cycle_ppm = Some(10_000);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(300);
+    let simulation = Simulation::new(&scenario, 1).unwrap();
+    let mut run = PubsubRun { simulation, value_byte_count: 400, ..PubsubRun::new(&scenario, 1) };
+    (1..32).for_each(|publisher| run.add_subscription((0, publisher, "busy")));
+    for _ in 0..120 {
+        (1..32).for_each(|publisher| _ = run.publish_value(publisher, "busy"));
+        run.run_for(5.0);
+    }
+    let delays_s =
+        run.received.values().flatten().map(|value| value.time_s - run.published[value.value_index].0);
+    let max_delay_s = delays_s.fold(0.0, f64::max);
+    assert!(max_delay_s <= 60.0, "a value arrived after {max_delay_s:.0} s");
+}
+
+/// Returns the share of an hour in which a busy publisher transmits, if it restarts `restart_count` times.
+fn measure_duty_cycle(restart_count: u32) -> f64 {
+    let mut scenario = crate::support::create_scenario(2, [(0, 1)]);
+    scenario.deployment.radio.duty_cycle_ppm = Some(10_000);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(3600);
+    let simulation = Simulation::new(&scenario, 1).unwrap();
+    let mut run = PubsubRun { simulation, value_byte_count: 2000, ..PubsubRun::new(&scenario, 1) };
+    run.add_subscription((1, 0, "busy"));
+    for second in 1..3600 {
+        if second % (3600 / (restart_count + 1)) == 0 {
+            run.inject_fault(FaultKind::Crash, [0], 0.1);
+        }
+        run.run_for(1.0);
+        run.publish_value(0, "busy");
+    }
+    let bits_per_second = f64::from(scenario.deployment.radio.bits_per_second.unwrap());
+    8.0 * run.simulation.get_sent_bytes(NodeId(0), 0) as f64 / bits_per_second / 3600.0
+}
+
+#[test]
+#[should_panic(expected = "the restarts exceed duty_cycle")]
+fn known_issue_an_agent_that_restarts_every_two_minutes_exceeds_its_duty_cycle() {
+    assert!(measure_duty_cycle(0) <= 0.01, "the control without a restart failed");
+    let duty_cycle = measure_duty_cycle(29);
+    assert!(duty_cycle <= 0.01, "the restarts exceed duty_cycle: {duty_cycle:.3} of 0.01");
+}

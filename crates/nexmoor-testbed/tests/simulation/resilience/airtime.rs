@@ -85,9 +85,9 @@ fn an_iteration_delays_no_later_binding_round() {
 }
 
 /// The clients wait for their acknowledgments, so their records ask for rounds throughout the loss.
-#[test]
-fn the_cycle_after_minutes_of_heavy_loss_is_on_time() {
+fn assert_on_time_after_loss(medium: Medium, probability: f64, seed: u64) {
     let options = GenerateOptions {
+        medium,
         topology: Some(Topology::Farms),
         cycle_count: 4,
         cycle_duration_s: 150.0,
@@ -97,15 +97,26 @@ fn the_cycle_after_minutes_of_heavy_loss_is_on_time() {
         ..GenerateOptions::new(Kind::Ideal, 12, 6)
     };
     let scenario = generate_with(options, &[("groundwater.method", "direct")]).add_fault(
-        FaultKind::Loss { probability: 0.7 },
+        FaultKind::Loss { probability },
         0..12,
         5.0,
         449.0,
     );
-    let options = SimulationOptions { has_waiting_clients: true, ..SimulationOptions::new(1) };
+    let options = SimulationOptions { has_waiting_clients: true, ..SimulationOptions::new(seed) };
     let mut simulation = Simulation::with_options(&scenario, options).unwrap();
     simulation.run_until(600.0);
     assert_on_time(&list_allocation_times_s(&simulation, 4)[3..]);
+}
+
+#[test]
+fn the_cycle_after_minutes_of_heavy_loss_is_on_time() {
+    assert_on_time_after_loss(Medium::Ideal, 0.7, 1);
+}
+
+#[test]
+#[should_panic(expected = "the allocations took")]
+fn known_issue_the_cycle_after_minutes_of_heavier_loss_is_late_in_some_runs() {
+    (1..=16).for_each(|seed| assert_on_time_after_loss(Medium::Hopping, 0.8, seed));
 }
 
 /// The penalty keeps `admm` from converging, so it iterates until the budget stops it.

@@ -6,8 +6,11 @@ use std::sync::{Arc, Mutex};
 use nexmoor_core::NodeId;
 use nexmoor_core::crypto::encode_value;
 use nexmoor_core::stage::Payload;
-use nexmoor_core::wire::{Abridged, AbridgedContent, Envelope, Guess, Item, Message, RequestBody, Signed};
+use nexmoor_core::wire::{
+    Abridged, AbridgedContent, Ballot, Envelope, Guess, Item, Message, Proposal, RequestBody, Signed,
+};
 use nexmoor_testbed::check::{CheckOptions, check_history};
+use nexmoor_testbed::cpu::CpuProfile;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::scenario::Scenario;
@@ -185,4 +188,57 @@ fn no_site_member_passes_on_the_oversized_guess_of_a_corrupt_proposer() {
         mesh.get_nodes().all(|node| has_binding_answers(simulation, node))
     }));
     assert!(largest_bytes.load(Ordering::Relaxed) < 2000, "{largest_bytes:?}");
+}
+
+#[test]
+#[should_panic(expected = "the false forecasts cost a phase")]
+fn known_issue_the_false_forecasts_of_a_region_leader_cost_a_phase() {
+    let mut mesh = start_mesh();
+    let (items, proposer) = (record_items(&mut mesh.1), mesh.1.find_leader(Role::Proposer));
+    let leaders = [0, 1].map(|index| mesh.1.find_leader(Role::RegionLeader(index)));
+    let leader = leaders.into_iter().find(|leader| *leader != proposer).unwrap();
+    let (topology, key) =
+        (mesh.1.get_mesh().clone(), mesh.1.get_plan().device_keys[leader.to_index()].to_signing_key());
+    edit_messages(&mut mesh.1, [leader], move |message| {
+        if let Message::Routed(Envelope { item: Item::Request(signed), trail, .. }) = message
+            && trail.is_empty()
+            && let RequestBody::Forecast { forecast, .. } = &mut Arc::make_mut(signed).content.body
+        {
+            for payload in forecast.0.iter_mut().flatten() {
+                payload.reals.iter_mut().for_each(|value| *value *= 3.0);
+            }
+            *signed = Arc::new(Signed::sign(&topology, &key, signed.content.clone()));
+        }
+        true
+    });
+    assert_binding_round(&mut mesh, None, SETTLE_S);
+    assert!(!has_item(&items, |item| matches!(item, Item::Aggregate(_))), "the false forecasts cost a phase");
+}
+
+/// A neighbor sends the proposer 12 certificates a second, each with the signature of another statement.
+#[test]
+#[should_panic(expected = "the forged certificates occupy the processor")]
+fn known_issue_forged_aggregated_certificates_occupy_a_member() {
+    let mut scenario = create_ring(24);
+    (scenario.cpu_profile, scenario.deployment.aggregates_signatures) = (CpuProfile::CortexA, Some(true));
+    let mut simulation = start_settled_mesh(&scenario);
+    let (mesh, proposer) = (simulation.get_mesh().clone(), simulation.find_leader(Role::Proposer));
+    let injector = Injector::new(mesh.get_neighbors(proposer)[0].node);
+    injector.restore_filter(&mut simulation);
+    let round = simulation.get_status(proposer).unwrap().round.get_next();
+    let proposal = Arc::new(Proposal { round, ..Proposal::create_initial(&mesh) });
+    let ballot = Ballot { is_commit: true, view: 0, proposal };
+    let mut decision =
+        simulation.get_plan().certify_statement(ballot, &mesh.get_first_configuration().council.members);
+    let earlier_s = simulation.get_statistics(proposer).cpu_time_s;
+    for _ in 0..60 {
+        let forge_decision = |_| {
+            Arc::make_mut(&mut decision).content.view += 1;
+            (proposer, Item::Decision(decision.clone()))
+        };
+        injector.send_items(&mut simulation, (0..12).map(forge_decision));
+        simulation.run_for(1.0);
+    }
+    let busy_s = simulation.get_statistics(proposer).cpu_time_s - earlier_s;
+    assert!(busy_s <= 15.0, "the forged certificates occupy the processor for {busy_s:.1} of 60 s");
 }

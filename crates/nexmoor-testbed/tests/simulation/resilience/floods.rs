@@ -114,13 +114,23 @@ fn measure_fetch_flood(trail: &[u8]) -> u64 {
     count_bytes(&simulation) - earlier_bytes
 }
 
-#[test]
-fn a_forged_trail_does_not_multiply_the_traffic_of_a_flood() {
+fn assert_cost_of_forged_trail(max_ratio: f64) {
     let [plain_bytes, forged_bytes] = [&[][..], &[0]].map(measure_fetch_flood);
     assert!(
-        forged_bytes < 2 * plain_bytes,
+        (forged_bytes as f64) < max_ratio * plain_bytes as f64,
         "a forged trail causes {forged_bytes} bytes, and none {plain_bytes}"
     );
+}
+
+#[test]
+fn a_forged_trail_does_not_multiply_the_traffic_of_a_flood() {
+    assert_cost_of_forged_trail(2.0);
+}
+
+#[test]
+#[should_panic(expected = "a forged trail causes")]
+fn known_issue_a_forged_trail_evades_the_rate_limit() {
+    assert_cost_of_forged_trail(1.1);
 }
 
 /// The restart leaves no device with a newer report, so all accept the old ones, which declare device 6 unreachable.

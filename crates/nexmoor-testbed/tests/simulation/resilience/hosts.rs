@@ -13,7 +13,7 @@ use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{GROUNDWATER, generate_with, get_answer};
-use crate::schedules::{SETTLE_S, edit_messages, inject_fault};
+use crate::schedules::{SETTLE_S, clear_edits, edit_messages, inject_fault};
 use crate::support::get_seeds;
 
 struct Run {
@@ -222,4 +222,25 @@ fn a_restarted_host_uses_no_value_that_waited_on_a_failed_link() {
         simulation.run_for(1.1);
         assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
     }
+}
+
+/// For 2 s, the neighbors of one host drop the values that they should relay.
+#[test]
+#[should_panic(expected = "the dropped values delay the heads")]
+fn known_issue_values_that_a_relay_drops_are_repeated_late() {
+    let [plain_s, faulty_s] = [false, true].map(|is_dropped| {
+        let Run { mut simulation, host, observer, .. } = Run::start(1);
+        if is_dropped {
+            let mesh = simulation.get_mesh().clone();
+            let relays = mesh.get_neighbors(host).iter().map(|neighbor| neighbor.node);
+            edit_messages(&mut simulation, relays, |message| {
+                !matches!(message, Message::Routed(Envelope { item: Item::Iterate(_), trail, .. }) if !trail.is_empty())
+            });
+            simulation.run_for(2.0);
+            clear_edits(&mut simulation);
+        }
+        assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.get_settled_value(observer, GROUNDWATER).is_some()));
+        simulation.get_time_s()
+    });
+    assert!(faulty_s <= plain_s + 4.0, "the dropped values delay the heads by {:.1} s", faulty_s - plain_s);
 }

@@ -10,7 +10,7 @@ use nexmoor_testbed::time::{Microseconds, to_seconds};
 
 /// Gives each frame one attempt, with only the loss and the delay of its link.
 #[derive(Default)]
-struct LossyChannel(Vec<(Microseconds, NodeId, NodeId, Vec<u8>)>);
+pub(super) struct LossyChannel(Vec<(Microseconds, NodeId, NodeId, Vec<u8>)>);
 
 impl Channel for LossyChannel {
     fn enqueue_frame(&mut self, time: Microseconds, sender: NodeId, receiver: NodeId, frame: Vec<u8>) {
@@ -55,12 +55,23 @@ fn measure_settle_times_s(radio_profile: &str) -> [f64; 3] {
     })
 }
 
-#[test]
-fn declared_retries_that_do_not_take_place_are_detected_on_a_network_without_airtime() {
+/// Asserts that three rounds with declared retries take under `max_ratio` times as long as on a truthful profile.
+fn assert_cost_of_declared_retries(max_ratio: f64) {
     let [declared_s, truthful_s] =
         ["wisun", "wisun_fsk_150"].map(|profile| measure_settle_times_s(profile).iter().sum::<f64>());
     assert!(
-        declared_s < 2.5 * truthful_s,
+        declared_s < max_ratio * truthful_s,
         "three rounds take {declared_s} s, and {truthful_s} s on a truthful profile"
     );
+}
+
+#[test]
+fn declared_retries_that_do_not_take_place_are_detected_on_a_network_without_airtime() {
+    assert_cost_of_declared_retries(2.5);
+}
+
+#[test]
+#[should_panic(expected = "on a truthful profile")]
+fn known_issue_declared_retries_that_do_not_take_place_slow_the_rounds() {
+    assert_cost_of_declared_retries(1.2);
 }

@@ -18,6 +18,7 @@ mod hosts;
 mod inputs;
 mod labels;
 mod lasting_failures;
+mod late_rounds;
 mod leaders;
 mod mass_outages;
 mod metastability;

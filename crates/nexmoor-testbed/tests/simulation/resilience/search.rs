@@ -1,12 +1,12 @@
 //! A quick set of the fault search, and proof that the search can fail.
 
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::search::{Case, FailureKind, MeshSize, check_seed};
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
-use super::list_settled_answers;
+use super::{create_ring, find_ordinary_device, list_settled_answers, start_settled_mesh};
 use crate::support::get_seeds;
 
 #[test]
@@ -42,6 +42,18 @@ fn known_issue_some_seeds_settle_late_on_wisun() {
         }
     }
     assert!(late_seeds.is_empty(), "the seeds {late_seeds:?} settle late");
+}
+
+#[test]
+#[ignore = "needs minutes of CPU time"]
+#[should_panic(expected = "settles late")]
+fn known_issue_some_seeds_with_several_faults_settle_late() {
+    for seed in get_seeds(9_500_000..9_505_000) {
+        if let Err(failure) = check_seed(seed, MeshSize::Small) {
+            assert!(failure.kind.is_liveness(), "seed {seed} breaks a safety rule: {failure}");
+            panic!("seed {seed} settles late: {failure}");
+        }
+    }
 }
 
 #[test]
@@ -152,4 +164,27 @@ fn known_issue_a_corrupt_member_that_its_site_needs_delays_a_restarted_device() 
     simulation.run_until(101.0);
     let reason = simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].reason;
     assert_ne!(reason, Some(Reason::CatchingUp), "device 0 caught up after more than 60 s");
+}
+
+/// The firmware turns corrupt at each of several times after the restart.
+#[test]
+#[should_panic(expected = "the restarted device is still catching up")]
+fn known_issue_a_leader_that_turns_corrupt_keeps_a_restarted_device_catching_up() {
+    for delay_s in (0..24).map(|index| 0.25 * f64::from(index)) {
+        let mut simulation = start_settled_mesh(&create_ring(24));
+        let leader = simulation.find_leader(Role::RegionLeader(0));
+        let victim = find_ordinary_device(simulation.get_mesh(), 0);
+        let firmware = FaultKind::CorruptFirmware(FirmwareMode::Stuck);
+        for fault in [
+            Fault::new(FaultKind::DamagedDisk, [victim.0], 40.0, 41.0),
+            Fault::new(firmware, [leader.0], 41.0 + delay_s, Fault::NEVER_S),
+        ] {
+            simulation.inject_fault(&fault).unwrap();
+        }
+        simulation.run_until(161.0);
+        assert!(
+            !simulation.get_status(victim).unwrap().is_catching_up,
+            "the restarted device is still catching up after 120 s, with delay_s {delay_s}"
+        );
+    }
 }

@@ -2,9 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use nexmoor_core::archive::PartStatus;
 use nexmoor_core::wire::{
-    Batch, Item, PackedShardBatch, Reading, Record, Request, RequestBody, RoundTrigger, ShardBatch,
+    Batch, Item, PackedShardBatch, PartKey, Reading, Record, Request, RequestBody, RoundTrigger, ShardBatch,
     ShardHeader, Statement, Summary, pack_records,
 };
 use nexmoor_core::{NodeId, ZoneId};
@@ -15,7 +17,7 @@ use nexmoor_testbed::simulator::Simulation;
 use super::{PERIOD_S, WINDOW_S, assert_total, create_regions, has_binding_answers, start_settled_mesh};
 use crate::schedules::injector::{Injector, certify_statement};
 use crate::schedules::{
-    SETTLE_S, drop_items, edit_items, get_total, inject_fault, observe_items, run_fresh_round,
+    SETTLE_S, clear_edits, drop_items, edit_items, get_total, inject_fault, observe_items, run_fresh_round,
 };
 
 const NODE_COUNT: u32 = 96;
@@ -247,22 +249,29 @@ fn a_corrupt_collecting_site_cannot_forge_a_record_of_another_shard_of_its_regio
     }
 }
 
+/// Returns a batch without records that `signers` have certified.
+fn pack_empty_batch(
+    simulation: &Simulation,
+    header: ShardHeader,
+    signers: &[NodeId],
+) -> Arc<PackedShardBatch> {
+    let batch = ShardBatch { header: header.clone(), records: Vec::new() };
+    Arc::new(PackedShardBatch {
+        records: pack_records(&[], simulation.get_mesh().get_zone_nodes(header.shard), 1, &[]),
+        header,
+        reference: None,
+        signatures: certify_statement(simulation, batch, signers).signatures.clone(),
+    })
+}
+
 /// The signers do not check a batch's header, so one corrupt leader can have such a batch certified.
 #[test]
 fn no_storing_member_passes_on_a_batch_that_waives_devices_outside_its_shard() {
     let mut simulation = start_settled_mesh(&create_shards());
     let (shard, members) = select_shard(&simulation);
     let waived = Some((0..2000).map(|index| NodeId(2 * index)).collect());
-    let batch = ShardBatch {
-        header: ShardHeader { shard, leader: members[0], waived, delayed: Default::default() },
-        records: Vec::new(),
-    };
-    let padded = Arc::new(PackedShardBatch {
-        header: batch.header.clone(),
-        reference: None,
-        records: pack_records(&[], simulation.get_mesh().get_zone_nodes(shard), 1, &[]),
-        signatures: certify_statement(&simulation, batch, &members).signatures.clone(),
-    });
+    let header = ShardHeader { shard, leader: members[0], waived, delayed: Default::default() };
+    let padded = pack_empty_batch(&simulation, header, &members);
     let copy_count = Arc::new(AtomicUsize::new(0));
     let observed_count = copy_count.clone();
     edit_items(&mut simulation, move |item| {
@@ -322,4 +331,98 @@ fn a_summarizing_member_passes_on_no_wrong_delta_of_a_table_that_it_holds() {
     simulation.run_for(SETTLE_S);
     assert_eq!(*latest.lock().unwrap(), Some(batch), "the batch was not summarized");
     assert!(!is_passed_on.load(Ordering::Relaxed));
+}
+
+/// Returns the binding total of the second cycle. One device reads again just before the window's end, and its shard's batches
+/// are then lost for 2 s. With `is_replayed`, a storing member sends its leader the last batch of an earlier poll that heard
+/// no device. It names neither its round nor its cycle.
+fn measure_total_after_replay(is_replayed: bool) -> Option<f64> {
+    let (mut scenario, window_s) = (create_shards(), 20.0);
+    scenario.readings.retain(|reading| reading.cycle == 0);
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs_f64(window_s);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let (mesh, (shard, members)) = (simulation.get_mesh().clone(), select_shard(&simulation));
+    let header = ShardHeader {
+        shard,
+        leader: members[0],
+        waived: Some(mesh.get_zone_nodes(shard).iter().copied().collect()),
+        delayed: Default::default(),
+    };
+    let batch = pack_empty_batch(&simulation, header, &members);
+    let last_batch = Item::ShardBatch { batch, is_offer: true, needs_reply: false };
+    let sites = mesh.get_first_configuration().get_sites(&mesh, mesh.get_node_region(members[0]));
+    let leader = sites.0[0].members[0];
+    let mut neighbors = mesh.get_neighbors(leader).iter().map(|neighbor| neighbor.node);
+    let injector =
+        Injector::new(neighbors.find(|node| sites.contains(*node) && *node != members[0]).unwrap());
+    simulation.run_until(PERIOD_S + 1.0);
+    mesh.get_nodes().for_each(|node| simulation.submit_input(node, &[2.0]).unwrap());
+    simulation.run_until(PERIOD_S + window_s - 0.5);
+    simulation.submit_input(members[0], &[3.0]).unwrap();
+    drop_items(
+        &mut simulation,
+        move |item| matches!(item, Item::ShardBatch { batch, .. } if batch.header.shard == shard),
+    );
+    injector.restore_filter(&mut simulation);
+    simulation.run_until(PERIOD_S + window_s);
+    injector.send_items(&mut simulation, is_replayed.then_some((leader, last_batch)));
+    simulation.run_for(1.5);
+    clear_edits(&mut simulation);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, leader)));
+    let answer = &simulation.get_agent(leader).unwrap().get_binding_answers()[0];
+    Some((answer.value.as_ref()?[0] * f64::from(answer.contributor_count)).round())
+}
+
+#[test]
+#[should_panic(expected = "the binding round lacks readings")]
+fn known_issue_a_replayed_last_batch_ends_the_poll_of_its_shard() {
+    assert_eq!(measure_total_after_replay(false), Some(193.0), "the control without a replay failed");
+    assert_eq!(measure_total_after_replay(true), Some(193.0), "the binding round lacks readings");
+}
+
+/// The whole collecting site signs records in which two devices of its shard accuse their neighbors.
+#[test]
+#[should_panic(expected = "a device of another shard is excluded")]
+fn known_issue_a_colluding_site_has_a_device_of_an_adjacent_shard_excluded() {
+    let mut simulation = start_settled_mesh(&create_shards());
+    let (mesh, (shard, members)) = (simulation.get_mesh().clone(), select_shard(&simulation));
+    let list_accusers = |node| {
+        let neighbors = mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node);
+        Vec::from_iter(neighbors.filter(|node| mesh.is_in_zone(*node, shard)))
+    };
+    let is_exposed = |node: &&NodeId| !mesh.is_in_zone(**node, shard) && list_accusers(**node).len() >= 2;
+    let victim = *mesh.get_zone_nodes(mesh.get_node_region(members[0])).iter().find(is_exposed).unwrap();
+    for accuser in list_accusers(victim).into_iter().take(2) {
+        let index = mesh.get_neighbors(accuser).iter().position(|neighbor| neighbor.node == victim).unwrap();
+        let record = Record { accused: 1 << index, ..forge_record(&mut simulation, accuser) };
+        let header = ShardHeader { shard, leader: members[0], waived: None, delayed: Default::default() };
+        measure_forged_total(
+            &mut simulation,
+            shard,
+            ShardBatch { header, records: vec![record] },
+            &members,
+            shard,
+        );
+    }
+    let mut answers = super::list_settled_answers(simulation.get_history());
+    assert!(
+        answers.all(|answer| !answer.excluded.contains(&victim)),
+        "a device of another shard is excluded"
+    );
+}
+
+/// A recorder reads the archive in this way, through any agent.
+#[test]
+#[should_panic(expected = "an ordinary device has read the table")]
+fn known_issue_any_device_can_fetch_the_inputs_of_another_region() {
+    let mut simulation = start_settled_mesh(&create_shards());
+    let mesh = simulation.get_mesh().clone();
+    let holder = mesh.get_first_configuration().regions[0].list_members()[0];
+    let key = PartKey { cycle: simulation.get_first_cycle(), region: Some(mesh.get_regions()[0]) };
+    let reader = super::find_ordinary_device(&mesh, 1);
+    for _ in 0..60 {
+        let status = simulation.update_agent(reader, |agent, now| agent.poll_archive_part(now, holder, key));
+        assert!(!matches!(status, Some(PartStatus::Complete(_))), "an ordinary device has read the table");
+        simulation.run_for(1.0);
+    }
 }

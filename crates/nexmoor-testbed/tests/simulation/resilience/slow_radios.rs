@@ -54,3 +54,10 @@ fn several_readings_in_a_window_make_no_device_absent_on_a_slow_radio() {
     assert!(simulation.wait_until(120.0, |mesh| has_binding_answers(mesh, NodeId(0))));
     assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0].absent, []);
 }
+
+#[test]
+#[ignore = "needs minutes of CPU time"]
+#[should_panic(expected = "the rounds have not recovered")]
+fn known_issue_a_slow_radio_does_not_recover_under_a_short_period_in_some_runs() {
+    get_seeds(60..2000).for_each(|seed| assert_recovery(16, 30.0, seed));
+}

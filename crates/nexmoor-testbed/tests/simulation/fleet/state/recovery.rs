@@ -424,7 +424,7 @@ fn assert_round_is_replayed(run: &mut Run, device_count: usize) {
 
 /// Submits an update, and stops every link from a phase of the allocation of cycle 2 until after the switch is due.
 /// With `forges_save`, a corrupt device reports that the state is saved. Otherwise the update starts an epoch.
-fn check_switch_during_partition(forges_save: bool) {
+fn switch_during_partition(forges_save: bool) -> Run {
     let deployment = build_dense_district(DEVICE_COUNT, "direct");
     let mut run = start_district(&deployment);
     drop_items(&mut run.simulation, |item| matches!(item, Item::Aggregate(_)));
@@ -443,8 +443,23 @@ fn check_switch_during_partition(forges_save: bool) {
         (1..DEVICE_COUNT as u32)
             .for_each(|index| assert_eq!(run.simulation.submit_manifest(NodeId(index), 2), Some(Ok(()))));
     }
+    run
+}
+
+fn check_switch_during_partition(forges_save: bool) {
+    let mut run = switch_during_partition(forges_save);
     run.simulation.keep_values(NodeId(0), 2);
     assert_round_is_replayed(&mut run, DEVICE_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "the switch waits for the operator")]
+fn known_issue_a_forged_report_of_the_save_makes_a_switch_need_the_values_again() {
+    let mut run = switch_during_partition(true);
+    run.deferred_cycle = Some(2);
+    run.run_until(8, 50.0);
+    let reason = run.simulation.get_agent(NodeId(0)).unwrap().get_answers()[ALLOCATION].reason;
+    assert_ne!(reason, Some(Reason::UnknownValues), "the switch waits for the operator");
 }
 
 #[test]

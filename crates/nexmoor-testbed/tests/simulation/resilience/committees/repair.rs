@@ -313,24 +313,30 @@ fn a_council_with_a_suspended_and_a_dead_member_stays_the_same() {
 }
 
 /// Asserts that two council members lose their seats while they are off, and have them again six cycles after their restart.
-/// A neighbor of the root's first member states a queue of `queueing_delay_s` to it every 10 s.
-fn assert_members_return(queueing_delay_s: u8) {
+/// In each of `root_count` roots, a neighbor of the first member states a queue of `queueing_delay_s` to it every 10 s.
+fn assert_members_return(root_count: usize, queueing_delay_s: u8) {
     let mut run = Run::start(&generate_mesh(Topology::Dense, 20, 1, 60.0));
     let configuration = run.get_configuration();
-    let prober = configuration.roots[0].members[0];
-    let corrupt = run.mesh.get_neighbors(prober)[0].node;
+    let probers = Vec::from_iter(configuration.roots[..root_count].iter().map(|root| root.members[0]));
+    let is_common_neighbor = |node: &NodeId| {
+        probers
+            .iter()
+            .all(|prober| run.mesh.get_neighbors(*prober).iter().any(|neighbor| neighbor.node == *node))
+    };
+    let mut neighbors = run.mesh.get_neighbors(probers[0]).iter().map(|neighbor| neighbor.node);
+    let corrupt = neighbors.find(is_common_neighbor).unwrap();
     let mut injector = Injector::new(corrupt);
     injector.queueing_delay_s = queueing_delay_s;
     injector.restore_filter(&mut run.simulation);
     let members = configuration.council.members.iter().rev().copied();
-    let victims = Vec::from_iter(members.filter(|node| ![prober, corrupt].contains(node)).take(2));
+    let victims = Vec::from_iter(members.filter(|node| *node != corrupt && !probers.contains(node)).take(2));
     inject_fault(&mut run.simulation, FaultKind::Crash, &victims, 180.0);
     let mut count_seats_after = |duration_s: u32| {
         for _ in 0..duration_s / 10 {
-            injector.send_request(&mut run.simulation, &[prober], RequestBody::Probe);
+            injector.send_request(&mut run.simulation, &probers, RequestBody::Probe);
             run.simulation.run_for(10.0);
         }
-        let configuration = run.simulation.get_status(prober).unwrap().configuration;
+        let configuration = run.simulation.get_status(probers[0]).unwrap().configuration;
         victims.iter().filter(|node| configuration.council.contains(**node)).count()
     };
     assert_eq!(count_seats_after(180), 0, "a dead member has kept its seat");
@@ -341,12 +347,18 @@ fn assert_members_return(queueing_delay_s: u8) {
 
 #[test]
 fn restarted_members_return_although_a_neighbor_probes_the_root() {
-    assert_members_return(0);
+    assert_members_return(1, 0);
 }
 
 #[test]
 fn restarted_members_return_although_a_neighbor_of_the_root_feigns_congestion() {
-    assert_members_return(Envelope::MAX_QUEUEING_DELAY_S);
+    assert_members_return(1, Envelope::MAX_QUEUEING_DELAY_S);
+}
+
+#[test]
+#[should_panic(expected = "a restarted member has not returned")]
+fn known_issue_restarted_members_do_not_return_while_a_neighbor_of_both_roots_feigns_congestion() {
+    assert_members_return(2, Envelope::MAX_QUEUEING_DELAY_S);
 }
 
 #[test]
