@@ -31,3 +31,5 @@ The simulator shows the bug on a channel with only the links' loss and delay. Th
 **Left.** The first cycle takes 11 to 14 s, since a device needs about five losses for its verdict. The gap between the last two rows is the declared radio's longer timeouts, acknowledgment delays and frame overhead. The real agents were not timed again.
 
 **Test.** `declared_retries_that_do_not_take_place_are_detected_on_a_network_without_airtime`.
+
+It first compared one mesh, and failed after unrelated changes of the timing. Eight meshes then had ratios of 1.3 to 2.6, and the same mean of 9.2 s as above. It now sums four meshes, including that one, and allows 2.3 in place of 2.5. They take 1.9, and the table's first row corresponds to 3.5.

@@ -32,21 +32,21 @@ impl Channel for LossyChannel {
 }
 
 /// Returns the time from the end of each of three windows until 56 devices with `radio_profile` have settled.
-fn measure_settle_times_s(radio_profile: &str) -> [f64; 3] {
+fn measure_settle_times_s(radio_profile: &str, seed: u64) -> [f64; 3] {
     let options = GenerateOptions {
         cycle_count: 3,
         radio_profile: radio_profile.into(),
         medium: Medium::Hopping,
         corrupt_fraction: Some(0.0),
         overrides: vec![("groundwater.method".into(), "direct".into()), ("shard_size".into(), "16".into())],
-        ..GenerateOptions::new(Kind::Calm, 56, 2)
+        ..GenerateOptions::new(Kind::Calm, 56, seed)
     };
     let scenario = generate_scenario(&options).unwrap();
     let registry = nexmoor_processors::build_registry();
-    let plan = build_plan(&scenario.deployment, &registry, KeySource::Seeded(2)).unwrap();
+    let plan = build_plan(&scenario.deployment, &registry, KeySource::Seeded(seed)).unwrap();
     let channel = Box::new(LossyChannel::default());
     let mut simulation =
-        Simulation::with_channel(&scenario, plan, SimulationOptions::new(2), Some(channel)).unwrap();
+        Simulation::with_channel(&scenario, plan, SimulationOptions::new(seed), Some(channel)).unwrap();
     [0.0, 1.0, 2.0].map(|cycle| {
         let window_end_s = cycle * options.cycle_duration_s + options.input_window_s;
         simulation.run_until(window_end_s);
@@ -55,19 +55,19 @@ fn measure_settle_times_s(radio_profile: &str) -> [f64; 3] {
     })
 }
 
-/// Asserts that three rounds with declared retries take under `max_ratio` times as long as on a truthful profile.
+/// Asserts that three rounds of each of four meshes with declared retries take under `max_ratio` times as long as on a truthful profile.
 fn assert_cost_of_declared_retries(max_ratio: f64) {
-    let [declared_s, truthful_s] =
-        ["wisun", "wisun_fsk_150"].map(|profile| measure_settle_times_s(profile).iter().sum::<f64>());
+    let [declared_s, truthful_s] = ["wisun", "wisun_fsk_150"]
+        .map(|profile| (1..=4).flat_map(|seed| measure_settle_times_s(profile, seed)).sum::<f64>());
     assert!(
         declared_s < max_ratio * truthful_s,
-        "three rounds take {declared_s} s, and {truthful_s} s on a truthful profile"
+        "12 rounds take {declared_s} s, and {truthful_s} s on a truthful profile"
     );
 }
 
 #[test]
 fn declared_retries_that_do_not_take_place_are_detected_on_a_network_without_airtime() {
-    assert_cost_of_declared_retries(2.5);
+    assert_cost_of_declared_retries(2.3);
 }
 
 #[test]
