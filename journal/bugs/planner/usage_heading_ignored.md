@@ -4,7 +4,7 @@
 
 **Cause.** A near miss was a heading that is spelled like `used_m3`. These are other words for it, or for its complement.
 
-**Fix.** A caps.csv with allotments and without `used_m3` is refused if an unread heading has a unit of volume, in any language, or one of seven English stems. The planner does not convert a remainder, since its heading may mean last year's. An empty column `used_m3` declares that every usage begins at 0.
+**Fix.** A caps.csv with allotments and without `used_m3` is refused if an unread heading has a unit of volume, in any language, or one of eight English stems. The planner does not convert a remainder, since its heading may mean last year's. An empty column `used_m3` declares that every usage begins at 0.
 
 **Cost.** A file with an unrelated column of volumes needs that empty column.
 

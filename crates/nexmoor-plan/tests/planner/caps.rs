@@ -178,6 +178,27 @@ fn an_unread_column_that_may_be_the_usage_is_refused() {
 }
 
 #[test]
+fn a_column_of_names_or_prices_is_not_taken_for_the_usage() {
+    let read_caps = |heading: &str, cell: &str| {
+        let table =
+            format!("group_by,group,cap_m3,allotment_m3,resets,{heading}\ncanal,1,5,900,never,{cell}");
+        read_district(STAGE, &table)
+    };
+    for (heading, cell) in [
+        ("Consumer no", "1234"),
+        ("Usage type", "irrigation"),
+        ("Withdrawal permit", "WP-12"),
+        ("Price per m3", "0.12"),
+        ("Tariff (EUR/m³)", "0.12"),
+    ] {
+        read_caps(heading, cell).unwrap();
+    }
+    for (heading, cell) in [("Consumed", "~12 m3"), ("Balance", "-12"), ("Verbrauch/Saison (m3)", "12")] {
+        assert_error(read_caps(heading, cell).unwrap_err(), &[heading, "used_m3"]);
+    }
+}
+
+#[test]
 fn a_bad_allotment_is_named() {
     for (table, expected) in [
         ("allotment_m3\ncanal,1,5,100", "needs a column resets"),

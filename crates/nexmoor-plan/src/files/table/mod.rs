@@ -282,19 +282,25 @@ impl<'a> Table<'a> {
         self.find_binding(column).is_some()
     }
 
-    /// Returns the first heading that no column reads, and that has a unit of volume or a word with one of `prefixes`.
+    /// Returns the first heading that no column reads, that has a unit of volume or a word with one of `prefixes`, and whose
+    /// column has a number. A price per volume is no volume.
     pub(crate) fn find_unread_volume(&self, prefixes: &[&str]) -> Option<&str> {
         let volume = Unit::from_symbol("m3")?;
         let is_volume = |heading: &&String| {
-            let words = split_words(heading);
-            let mut suffixes = (1..words.len()).map(|start| words[start..].concat());
+            let words = split_words(&heading.replace('/', " per "));
+            let starts = (1..words.len()).filter(|start| words[start - 1] != "per");
+            let mut suffixes = starts.map(|start| words[start..].concat());
             suffixes.any(|suffix| volume.find_conversion(&suffix).is_some())
                 || words.iter().any(|word| prefixes.iter().any(|prefix| word.starts_with(prefix)))
         };
         let headings = self.header.headings.iter().enumerate();
         let unread =
             headings.filter(|(index, _)| self.bindings.iter().all(|binding| binding.index != *index));
-        unread.map(|(_, heading)| heading).find(is_volume).map(String::as_str)
+        let has_number = |(index, _): &(usize, &String)| {
+            let mut cells = self.records.iter().map(|record| self.cells.get_cell(record, *index));
+            cells.any(|cell| cell.chars().find(|first| first.is_alphanumeric()).is_some_and(char::is_numeric))
+        };
+        unread.filter(has_number).map(|(_, heading)| heading).find(is_volume).map(String::as_str)
     }
 
     /// Returns whether another column that was asked for has the same heading as `column`.

@@ -10,7 +10,8 @@ use crate::files::{Column, Row, Table, quote_text};
 use crate::workflow::{BALANCE_OVERRIDE_PREFIX, BALANCE_STAGE};
 
 /// How the words for a usage or for its remainder begin.
-const USAGE_PREFIXES: [&str; 7] = ["usage", "consum", "remain", "balance", "pumped", "withdraw", "spent"];
+const USAGE_PREFIXES: [&str; 8] =
+    ["usage", "consumed", "consumpt", "remain", "balance", "pumped", "withdraw", "spent"];
 
 pub(super) fn list_allotment_columns() -> [Column; 3] {
     let [allotment, usage] = ["allotment_m3", "used_m3"].map(|name| Column::new_number(name).make_limit());
