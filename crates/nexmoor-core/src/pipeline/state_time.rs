@@ -30,14 +30,26 @@ pub(crate) fn follow_round_time(environment: &mut Environment, decided: &Proposa
     let (time_s, max_error_s) =
         (environment.get_mesh_time().as_secs(), get_max_time_error(environment).as_secs());
     if decided.get_header().is_some_and(|header| header.inputs_fixed_s.abs_diff(time_s) <= max_error_s) {
-        environment.restart_step_measurement();
+        environment.forward_steps.handle_decision(decided.round);
     }
+}
+
+/// Keeps the steps that `endorsed` does not count for the round after it.
+pub(super) fn follow_endorsement(runtime: &mut Runtime, endorsed: &Proposal) {
+    let uncounted = endorsed
+        .get_header()
+        .filter(|_| endorsed.has_new_snapshot() && measure_correction_s(runtime).is_none());
+    let environment = &mut runtime.environment;
+    let age = uncounted.map_or(Duration::ZERO, |header| {
+        environment.get_mesh_time().saturating_sub(Duration::from_secs(header.inputs_fixed_s))
+    });
+    environment.forward_steps.handle_endorsement(endorsed.round, age);
 }
 
 /// Returns the forward step that this device has measured since the latest round, if some state waits for a correction.
 pub(super) fn measure_correction_s(runtime: &Runtime) -> Option<u64> {
     runtime.get_latest_proposal().get_header().filter(|header| header.state.has_backward_step())?;
-    runtime.environment.measure_forward_step_s()
+    runtime.environment.forward_steps.measure_length_s()
 }
 
 /// Returns whether a round that reads a region at `read_s` could record a backward step that this device's clock lacks.

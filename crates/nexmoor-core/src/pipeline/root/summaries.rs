@@ -12,7 +12,7 @@ use alloc::vec::Vec;
 use crate::environment::Environment;
 use crate::log::find_expired_cycle;
 use crate::manifest::Committee;
-use crate::pipeline::state_time::{has_unconfirmed_step, measure_correction_s};
+use crate::pipeline::state_time::{follow_endorsement, has_unconfirmed_step, measure_correction_s};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{
     Certificate, Certified, Dependency, Endorsement, Item, Notice, Proposal, ProposalChoice, Statement,
@@ -323,9 +323,8 @@ impl Summaries {
             endorsement.get_digest(&mesh) == header.statement
                 && self.limiter.poll_admission(runtime, header.author, &endorsement.proposal, has_records)
         });
-        // The clocks may be set before the first decision of this boot arrives.
-        if statement.is_some() && runtime.environment.measure_forward_step_s().is_none() {
-            runtime.environment.restart_step_measurement();
+        if let Some(endorsement) = &statement {
+            follow_endorsement(runtime, &endorsement.proposal);
         }
         runtime.vote_if_expected(header, statement.map(|_| header.statement))
     }

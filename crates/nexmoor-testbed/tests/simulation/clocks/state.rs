@@ -373,6 +373,64 @@ fn clocks_that_are_set_in_several_steps_continue_the_state() {
     );
 }
 
+/// Sets all clocks, which are still behind by `lag_s`, and asserts that the next cycle settles.
+#[track_caller]
+fn assert_correction_continues_state(mut run: Run, lag_s: f64) {
+    let nodes = list_devices(&run.simulation);
+    step_clocks(&mut run.simulation, &nodes, lag_s);
+    run.simulation.run_until(((run.simulation.get_time_s() / PERIOD_S).floor() + 2.0) * PERIOD_S - 2.0);
+    let reasons = [ALLOCATION, GROUNDWATER, BALANCE].map(|index| run.get_answer(0, index).unwrap().reason);
+    assert_eq!(reasons, SETTLED);
+}
+
+/// The first round has one region's summary from before the step, and the other's from after it.
+#[test]
+fn a_step_before_the_first_draft_of_a_boot_counts_as_a_correction() {
+    let mut run = Run::new(&build_district("never", 0.0));
+    run.run_cycles(6);
+    let nodes = list_devices(&run.simulation);
+    inject_fault(&mut run.simulation, FaultKind::Crash, &nodes, 10.0);
+    run.step_all_clocks(-5.0 * PERIOD_S);
+    let simulation = &mut run.simulation;
+    simulation.run_for(8.001);
+    let region = simulation.get_mesh().get_regions()[1];
+    let boundary_s = simulation.get_unix_time().as_secs() - 4 * PERIOD_S as u64;
+    crate::schedules::drop_items(simulation, move |item| {
+        let Item::Summary(summary, _) = item else { return false };
+        (summary.content.region == region) != (summary.content.read_s > boundary_s)
+    });
+    simulation.run_for(4.0);
+    step_clocks(simulation, &nodes, 2.8 * PERIOD_S);
+    let find_time = |mesh: &Simulation| mesh.get_agent(NodeId(0)).unwrap().get_answers()[0].inputs_fixed_at;
+    assert!(simulation.wait_until(20.0, |mesh| find_time(mesh).is_some()));
+    assert!(find_time(simulation).unwrap().as_secs() < boundary_s);
+    crate::schedules::clear_edits(simulation);
+    simulation.run_for(10.0);
+    assert_correction_continues_state(run, 2.2 * PERIOD_S);
+}
+
+#[test]
+fn short_steps_between_a_draft_and_its_decision_count_as_corrections() {
+    let mut run = Run::new(&build_district("never", 0.0));
+    run.run_cycles(2);
+    run.step_all_clocks(-20.5 * PERIOD_S);
+    let (nodes, simulation) = (list_devices(&run.simulation), &mut run.simulation);
+    for _ in 0..12 {
+        simulation.run_for(15.0);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        crate::schedules::drop_items(simulation, move |item| {
+            is_commit_request(item) && sender.send(()).is_ok()
+        });
+        simulation.submit_input(NodeId(0), &[0.0, 2.0, 0.25]).unwrap();
+        assert!(simulation.wait_until(PERIOD_S, |_| receiver.try_recv().is_ok()));
+        step_clocks(simulation, &nodes, 12.0);
+        simulation.run_for(2.0);
+        crate::schedules::clear_edits(simulation);
+    }
+    simulation.run_for(15.0);
+    assert_correction_continues_state(run, 18.1 * PERIOD_S);
+}
+
 #[test]
 fn clocks_that_precede_the_plan_can_be_set_during_an_outage() {
     let mut deployment = build_district("never", 0.0);
