@@ -1,6 +1,6 @@
 # A correction during a round was not measured
 
-**Found by** a model tester on running agents (`boot_and_sync.py`). After a power failure, twelve devices booted within 30 s from saved clocks, and each clock was set within a minute of its boot. In 2 of 26 runs, `clock_behind_state` became permanent, although every clock had been set while its agent ran.
+**Found by** a model tester on running agents (`boot_and_sync.py`). After a power failure, twelve devices booted within 30 s from saved clocks, and each clock was set within a minute of its boot. In 2 of 27 runs, one of them with added logging, `clock_behind_state` became permanent, although every clock had been set while its agent ran.
 
 **Cause.** The [measurement of forward steps](outage_passes_for_correction.md) began too late in two cases. The margin is about one period, so a lost part of the correction can exceed it.
 
