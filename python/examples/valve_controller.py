@@ -182,7 +182,7 @@ class Controller:
             self.is_retired = status.is_retiring
             with contextlib.suppress(OSError):
                 if self.is_retired:
-                    logger.warning("the device is being retired, so it delivers no outage water")
+                    logger.warning("the device is being retired, so it delivers no more water")
                     self.retirement_path.parent.mkdir(exist_ok=True)
                     self.retirement_path.touch()
                 else:
@@ -247,7 +247,7 @@ class Controller:
         """Delivers up to `volume_m3` until `end_boot_s`, and reports it. `cycle` is None for outage water."""
         start_s = reply_s = read_boot_clock()
         try:
-            if volume_m3 > 0 and (duration_s := end_boot_s - read_boot_clock()) > 0:
+            if volume_m3 > 0 and not self.is_retired and (duration_s := end_boot_s - read_boot_clock()) > 0:
                 self.device.open_valve(volume_m3, duration_s)
                 while self.device.is_valve_open() and (duration_s := end_boot_s - read_boot_clock()) > 0:
                     time.sleep(min(duration_s, POLL_INTERVAL_S))
@@ -255,6 +255,8 @@ class Controller:
                         self.check_outage_end()
                     else:
                         reply_s = self.check_agent(reply_s)
+                    if self.is_retired:
+                        break
             else:
                 volume_m3 = 0.0
         except nexmoor.NexmoorError as error:

@@ -98,6 +98,13 @@ def test_a_retired_device_delivers_no_outage_water_until_an_agent_runs_on_it_aga
     assert_billed_deliveries(site, [(1001, 1.0), (1015, 2.0), (1016, 2.0)])
 
 
+@pytest.mark.parametrize("exit_s", [100_150, 100_230])
+def test_a_retirement_ends_a_delivery_while_the_agent_can_still_take_its_report(site, exit_s):
+    site.flow_m3_per_s = 0.01
+    site.run_until(100_390, (100_140, {"is_retiring": True}), (exit_s, {"is_agent_down": True}))
+    assert_billed_deliveries(site, [(1001, pytest.approx(0.22, abs=0.03))])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no status has shown the retirement")
 def test_known_issue_a_controller_that_is_off_during_the_retirement_delivers_unbilled_water(site):
     site.is_retiring, site.is_agent_down = True, True

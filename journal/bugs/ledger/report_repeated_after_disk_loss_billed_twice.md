@@ -48,3 +48,17 @@ Tests: `a_report_that_is_repeated_on_an_empty_disk_with_a_wrong_age_is_billed_on
 **Cost.** One more row in the ledger for each delivery, of about 20 bytes.
 
 **What remains.** A claim's report that is repeated after its device has granted 32 further claims, with a wrong age. Three bytes cannot tell that from a coincidence. It is also billed twice with a right age, if the disk is lost and the ledger has the first report only from a [long history](../../decisions/catch-up.md#a-long-backlog-comes-from-the-devices).
+
+## Open: too high an age moves billed outage water
+
+A model tester reported outage water, saw it in the export, emptied the disk, and repeated the report with an `age_s` that was a day too high (`older_repetition_withdraws_bill`). Of two such reports the earlier date counts, so the water moved to a cycle before the ledger's first. The plain export then had 0 for 1.5 m³, with a note that names the omitted volume. Within a ledger, it can move into a month that has been invoiced.
+
+Nothing in the two reports shows which came first, since an empty disk numbers its first entry by that entry's own cycle.
+
+| rejected | reason |
+| --- | --- |
+| The later date counts. | The usual mistake is an age that was not computed anew, which dates the repetition too late. |
+| The report that the ledger stored first counts. | A neighbor's copy of the first report can arrive after the repetition, and two recorders would disagree. |
+| A date before the ledger's first cycle cancels nothing. | The previous ledger bills that date once `record` has run on it, as the note advises, so the water would be billed twice. |
+
+Test: `known_issue_outage_water_moves_to_the_date_of_a_repetition_with_too_high_an_age`.

@@ -128,6 +128,22 @@ fn known_issue_a_report_that_is_repeated_after_32_further_claims_with_a_wrong_ag
     assert_eq!(sum_volumes(&file).delivered, 16.5, "the water is billed twice");
 }
 
+/// The age of the repetition dates it before the ledger's first cycle.
+#[test]
+#[should_panic(expected = "the water has left the bill")]
+fn known_issue_outage_water_moves_to_the_date_of_a_repetition_with_too_high_an_age() {
+    let scenario = build_short_scenario(9, 4, 60.0).add_fault(FaultKind::WipeDisk, [VALVE.0], 70.0, 71.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(20.0);
+    simulation.report_delivery(VALVE, "outage", 1.5, NOW).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 20.0, 80.0);
+    assert_eq!(sum_volumes(&file).delivered, 1.5);
+    let time = DeliveryTime::Age(Duration::from_secs(86_400));
+    simulation.report_delivery(VALVE, "outage", 1.5, time).unwrap().unwrap();
+    record_interval(&mut simulation, &file, 80.0, 179.0);
+    assert_eq!(sum_volumes(&file).delivered, 1.5, "the water has left the bill");
+}
+
 /// The replacement has the valve's name and another key. It gets the repetition with a right age, or with a wrong one.
 #[test]
 fn a_report_that_is_repeated_to_the_replacement_of_its_device_is_billed_once() {
