@@ -698,6 +698,12 @@ fn a_device_that_is_replaced_before_it_reaches_a_neighbor_is_billed_by_a_recorde
     assert_eq!(bill_replaced_valve(false), [0.0, 1.5]);
 }
 
+#[test]
+#[should_panic(expected = "the report is not billed")]
+fn known_issue_a_device_that_is_replaced_before_it_reaches_a_neighbor_is_not_billed() {
+    assert_eq!(bill_replaced_valve(false)[0], 1.5, "the report is not billed");
+}
+
 /// Devices 7 and 8 are cut off together until 300 s, so each is the other's only replica. Both are retired meanwhile.
 #[test]
 fn retired_devices_that_have_acknowledged_each_others_reports_are_billed() {
