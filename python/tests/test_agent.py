@@ -49,6 +49,23 @@ def test_an_input_is_only_stored_without_its_replicas(irrigation, mesh):
     assert (len(status.replicas), status.suspended) == (6, [])
 
 
+@pytest.mark.parametrize(
+    ("call", "cause"),
+    [
+        (lambda agent: agent.report_delivery("id", math.nan), "'delivered': nan"),
+        (lambda agent: agent.report_delivery("id", 1.0, age_s=math.inf), "'age_s': inf"),
+        (lambda agent: agent.publish_value("tag", {1}), "type set"),
+        (lambda agent: agent.submit_input({"moisture": None}), "moisture is None"),
+        (lambda agent: agent.submit_input({"moisture": [[1]]}), "one dimension"),
+        (lambda agent: agent.set_parameter("quota_m3", "high", "key"), "quota_m3 is 'high'"),
+        (lambda agent: agent.set_suspension("12", "key"), "expected a list"),
+    ],
+)
+def test_a_value_that_cannot_be_sent_raises_an_error_of_the_package(mesh, call, cause):
+    with pytest.raises(nexmoor.NexmoorError, match=cause):
+        call(mesh.agents[FIRST])
+
+
 def test_a_wait_times_out_with_the_partial_answer(mesh):
     with pytest.raises(nexmoor.WaitTimeoutError) as caught:
         mesh.agents[FIRST].wait_for_answer("allocation", timeout_s=0.1)

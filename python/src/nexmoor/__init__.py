@@ -18,7 +18,14 @@ from .documents import (
     Status,
     Version,
 )
-from .errors import CommandError, NexmoorError, NoReplyError, RefusedError, WaitTimeoutError
+from .errors import (
+    CommandError,
+    InvalidValueError,
+    NexmoorError,
+    NoReplyError,
+    RefusedError,
+    WaitTimeoutError,
+)
 from .local_mesh import LocalMesh
 from .simulation import SimulatedAnswer, SimulationResult, simulate
 from .update_rule import iterate_update_rule
@@ -32,6 +39,7 @@ __all__ = [
     "Deployment",
     "DeviceName",
     "Grant",
+    "InvalidValueError",
     "LocalMesh",
     "Neighbor",
     "NexmoorError",

@@ -19,9 +19,9 @@ from .documents import (
     Status,
     Version,
 )
-from .errors import RefusedError
+from .errors import InvalidValueError, RefusedError
 from .transport import Transport, encode_value
-from .values import InputValues, flatten_input
+from .values import InputValues, convert_to_float, flatten_input
 
 #: The least time to wait for the decision that a new operator command has to follow.
 MIN_DECISION_TIMEOUT_S = 10.0
@@ -69,10 +69,8 @@ class Agent:
         code `disk_unconfirmed` in place of "stored"; submit again then.
         """
         # JSON has no NaN. The agent refuses null with a message that names the field and its limits.
-        body = {
-            name: float(value) if math.isfinite(value) else None
-            for name, value in flatten_input(values).items()
-        }
+        numbers = {name: convert_to_float(name, value) for name, value in flatten_input(values).items()}
+        body = {name: number if math.isfinite(number) else None for name, number in numbers.items()}
         return self._submit_value("POST", "/v1/input", body, timeout_s)
 
     def delete_input(self, *, timeout_s: float | None = None) -> Receipt:
@@ -128,8 +126,9 @@ class Agent:
 
         The operator's key is not sent. If a round changes that value in the meantime, RefusedError is raised.
         """
-        options = self._list_signing_options({"name": name, "value": value}, operator_key_path, timeout_s)
-        assignment = [f"--default={name}"] if value is None else ["--", f"{name}={float(value)}"]
+        number = None if value is None else convert_to_float(name, value)
+        options = self._list_signing_options({"name": name, "value": number}, operator_key_path, timeout_s)
+        assignment = [f"--default={name}"] if number is None else ["--", f"{name}={number}"]
         body = run_command("set-parameter", *options, *assignment)
         return self._submit_value("POST", "/v1/parameters", body, timeout_s)
 
@@ -141,14 +140,14 @@ class Agent:
         An item `DEVICE:FIELD` ignores only that input: the device submits the mean in place of its readings.
         """
         if isinstance(devices, str):
-            raise TypeError(f"devices is the string {devices!r}; expected a list of names")
+            raise InvalidValueError(f"devices is the string {devices!r}; expected a list of names")
         names = list(devices)
         known_names = {
             str(device["name"]) for device in self._transport.request_json("GET", "/v1/mesh")["devices"]
         }
         for name in names:
             if str(name) not in known_names and str(name).rpartition(":")[0] not in known_names:
-                raise ValueError(f"the mesh has no device named {name!r}")
+                raise InvalidValueError(f"the mesh has no device named {name!r}")
         options = self._list_signing_options({"devices": names}, operator_key_path, timeout_s)
         if names:
             body = run_command("suspend", "--replace", *options, "--", *map(str, names))

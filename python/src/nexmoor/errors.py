@@ -7,6 +7,10 @@ class NexmoorError(Exception):
     """The base of all errors of this package."""
 
 
+class InvalidValueError(NexmoorError, ValueError, TypeError):
+    """An argument cannot be encoded or names no device, so nothing was sent."""
+
+
 class NoReplyError(NexmoorError):
     """No valid reply arrived from the agent, so a submission may or may not be stored."""
 

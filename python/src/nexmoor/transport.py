@@ -1,6 +1,7 @@
 """JSON over HTTP to one agent. Each call has its own connection, so threads may share a Transport."""
 
 import json
+import reprlib
 from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
@@ -8,7 +9,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import Any, NamedTuple
 
 from .documents import Answer
-from .errors import NoReplyError, RefusedError, WaitTimeoutError
+from .errors import InvalidValueError, NoReplyError, RefusedError, WaitTimeoutError
 from .values import convert_to_builtin
 
 # The agent sends a comment on an idle stream this often.
@@ -27,7 +28,10 @@ def encode_value(value: object) -> Content:
     """Leaves bytes as they are, and encodes anything else as JSON, with arrays as lists."""
     if isinstance(value, bytes):
         return Content("application/octet-stream", value)
-    text = json.dumps(value, allow_nan=False, separators=(",", ":"), default=convert_to_builtin)
+    try:
+        text = json.dumps(value, allow_nan=False, separators=(",", ":"), default=convert_to_builtin)
+    except (TypeError, ValueError) as error:
+        raise InvalidValueError(f"cannot encode {reprlib.repr(value)}: {error}") from error
     return Content("application/json", text.encode())
 
 
