@@ -6,7 +6,7 @@ import pytest
 from modflow_valley import GRAPH, Valley
 from test_modflow import import_model, import_valley, pytestmark  # noqa: F401
 
-from nexmoor.modflow import Well
+from nexmoor.modflow import ModflowError, Well
 
 #: The `head_tolerance_m` of `import_model` in these tests.
 TOLERANCE_M = 0.5
@@ -121,3 +121,23 @@ def test_a_well_without_a_lower_limit_leaves_the_other_wells_a_range(tmp_path):
     allocations_m3 = find_largest_allocations(aquifer, cells)
     assert allocations_m3[cells[0]] > 1
     assert aquifer.measure_error_m(allocations_m3) < TOLERANCE_M
+
+
+def test_drains_that_leave_no_valid_range_are_refused(tmp_path):
+    model = create_square_model(tmp_path, 5, 42, [20], 41)
+    flopy.mf6.ModflowGwfnpf(model, k=10)
+    flopy.mf6.ModflowGwfrcha(model, recharge=0.001)
+    drains = [((0, 0, column), 40, 50, 4) for column in range(5)]
+    flopy.mf6.ModflowGwfdrn(model, auxiliary=["depth"], auxdepthname="depth", stress_period_data=drains)
+    model.simulation.ims.under_relaxation, model.simulation.ims.under_relaxation_gamma = "simple", 0.5
+    with pytest.raises(ModflowError, match=r"cell \(0, 0, 0\) has no valid range"):
+        import_square_model(model, [(0, 3, 3)], 0.5)
+
+
+def test_a_model_whose_heads_diverge_is_refused(tmp_path):
+    """The first iteration finds the heads below the only outlet, so its matrix is singular."""
+    model = create_square_model(tmp_path, 5, 42, [20], 30)
+    flopy.mf6.ModflowGwfnpf(model, k=10)
+    flopy.mf6.ModflowGwfdrn(model, stress_period_data=[((0, 0, 0), 40, 50)])
+    with pytest.raises(ModflowError, match="the heads or the conductances are not finite"):
+        import_square_model(model, [(0, 3, 3)], 0.5)

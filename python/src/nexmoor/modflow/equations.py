@@ -106,6 +106,12 @@ def build_equations(arrays: dict[str, Any]) -> Equations:
     # MODFLOW's diagonal is negative, and its right-hand side is the outflow.
     matrix = -scipy.sparse.csr_array((arrays["values"], arrays["columns"], arrays["row_offsets"]))
     is_unknown, heads = arrays["is_unknown"], arrays["heads"]
+    # The library ignores floating-point errors, and its test for convergence passes on NaN.
+    if not numpy.isfinite(numpy.concatenate([heads[is_unknown], matrix[is_unknown].data])).all():
+        raise ModflowError(
+            "MODFLOW failed: the heads or the conductances are not finite, so its solver has diverged; run mf6 on the "
+            "model, and change the IMS settings or the starting heads until it converges"
+        )
     matrix.eliminate_zeros()
     inflows = -arrays["right_hand_side"] - matrix[:, ~is_unknown] @ heads[~is_unknown]
     vectors = (inflows, *(arrays[field.name] for field in fields(Equations)[2:]))

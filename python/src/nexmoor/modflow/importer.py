@@ -30,6 +30,8 @@ from .valid_range import (
 
 MAX_ROWS_PER_DEVICE = 64
 """A larger model is condensed by default, since the planner factors the rows of up to 24 devices densely."""
+MIN_RANGE_FRACTION = 1e-6
+"""A valid range that is narrower than this fraction of the tolerance is a point within rounding."""
 
 
 def locate_wells(model: FlowModel, equations: Equations, wells: Iterable[Well]) -> list[WellRow]:
@@ -71,6 +73,15 @@ def check_transient_model(model: FlowModel, equations: Equations, condense: bool
         )
     if not equations.storages.any():
         raise ModflowError("transient is True, but the model has no storage; add a STO package")
+
+
+def check_boundary_ranges(model: FlowModel, equations: Equations, ranges: Vector, tolerance: float) -> None:
+    if len(rows := numpy.flatnonzero(ranges[:, 1] - ranges[:, 0] < MIN_RANGE_FRACTION * tolerance)):
+        raise ModflowError(
+            f"the head {equations.heads[rows[0]]:g} of cell {model.get_cell(equations.nodes[rows[0]])} has no valid range, "
+            "so no head would settle: its boundary changes its conductance at that head, as a drain does within its "
+            "AUXDEPTHNAME depth, and such boundaries are the aquifer's only outlet; remove that depth, or use GHB there"
+        )
 
 
 def check_start_heads(model: FlowModel, equations: Equations, ranges: Vector) -> None:
@@ -181,6 +192,7 @@ def import_model(
         )
     head_tolerance = (head_tolerance_m or math.inf) / unit_length_m
     boundary_ranges = compute_boundary_ranges(equations, boundary_tolerance_m / unit_length_m)
+    check_boundary_ranges(model, equations, boundary_ranges, boundary_tolerance_m / unit_length_m)
     ranges = intersect_ranges(
         compute_cell_ranges(
             equations, has_well, model.get_cells_per_layer(), max_thickness_change, head_tolerance
