@@ -99,6 +99,8 @@ impl Device {
     pub fn submit_scheduled_command(&mut self, command: ScheduledCommand) {
         let revision = self.select_revision(&command).unwrap_or(0);
         match self.submit_assignment(&command.assignment, revision) {
+            // No agent runs. Unlike a parameter, the list is not submitted again in the next cycle.
+            Ok(None) if command.assignment.get_key().is_none() => self.schedule_retry(command),
             Ok(ticket) => {
                 self.awaited_commands.extend(ticket.map(|ticket| (self.boot_count, ticket, command)))
             }

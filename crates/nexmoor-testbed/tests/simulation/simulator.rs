@@ -160,3 +160,15 @@ fn exceeding_the_pending_limit_is_a_violation() {
     let options = SimulationOptions { max_pending_bytes: 10, ..SimulationOptions::new(7) };
     Simulation::with_options(&create_ring(6).add_readings(0, |_| vec![1.0]), options).unwrap().run_to_end();
 }
+
+#[test]
+fn a_suspension_that_ends_during_a_blackout_is_lifted_after_it() {
+    let scenario = create_ring(6).add_readings(0, |index| vec![index.into()]);
+    let scenario =
+        scenario.add_fault(FaultKind::Suspend, [2], 30.0, 70.0).add_fault(FaultKind::Crash, 0..6, 60.0, 80.0);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    for (time_s, expected) in [(59.0, &[NodeId(2)][..]), (140.0, &[])] {
+        simulation.run_until(time_s);
+        assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].suspended[..], *expected);
+    }
+}
