@@ -75,6 +75,17 @@ pub fn build_plan(
     registry: &Registry,
     key_source: KeySource,
 ) -> Result<Plan, PlanError> {
+    let build = |deployment: &Deployment| build_plan_of_any_size(deployment, registry, key_source);
+    let plan = build(deployment)?;
+    table_size::check_table_sizes(&plan, deployment, (key_source.get_previous_manifest(), registry), build)?;
+    Ok(plan)
+}
+
+fn build_plan_of_any_size(
+    deployment: &Deployment,
+    registry: &Registry,
+    key_source: KeySource,
+) -> Result<Plan, PlanError> {
     let locate = |error: SettingError| {
         deployment.workflow_lines.build_error(&format!("stage.{}.{}", error.stage, error.key), &error)
     };
@@ -136,7 +147,6 @@ pub fn build_plan(
     }
     let mesh = Arc::new(mesh);
     summary_size::check_summary_size(&mesh, &stages)?;
-    table_size::check_table_sizes(&mesh, &stages)?;
     Ok(Plan {
         stages,
         signed_manifest: Arc::new(sign_manifest(mesh.get_manifest(), &keys.operator_key)?),

@@ -9,3 +9,5 @@ A model tester planned 40,000 rows with storage for 144 devices (`large_aquifer_
 **Not done.** Tables are not split into several items. At 250 kB a save already takes minutes on Wi-SUN, and the stored state has 1 MiB.
 
 **Test.** `fleet::state::aquifer::the_planner_refuses_a_state_that_exceeds_an_item_or_a_disk`.
+
+**Later.** Those limits [refused models that run](../planner/large_model_refused.md), and have changed, with the test.

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nexmoor_core::manifest::{Setting, SparseMatrix};
-use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::wire::{Abridged, AbridgedContent, Item, RequestBody};
 use nexmoor_core::{NodeId, Reason};
-use nexmoor_plan::{Deployment, NewEpoch, StageBuilder, WorkflowBuilder};
+use nexmoor_plan::{Deployment, KeySource, NewEpoch, Plan, StageBuilder, WorkflowBuilder};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 
@@ -282,36 +282,90 @@ fn an_epoch_ends_the_wait_for_a_log_that_cannot_go_on_and_keeps_the_state() {
     }
 }
 
-/// Returns the planner's error for a ring of 60 devices with a transient aquifer of `row_count` rows.
-fn find_size_error(row_count: u32, region_size: u32) -> Option<String> {
+/// Returns a ring of `device_count` devices with a transient aquifer of `row_count` rows.
+fn build_large_aquifer(device_count: u32, row_count: u32, region_size: u32) -> Deployment {
     let couplings = (1..row_count).flat_map(|row| [(row, row - 1, -COUPLING), (row - 1, row, -COUPLING)]);
     let entries = (0..row_count).map(|row| (row, row, 2.0 * COUPLING + LEAKAGE)).chain(couplings);
     let matrix = SparseMatrix::from_entries(row_count as usize, entries.collect());
+    let wells = (0..device_count).map(|device| (device, (device * row_count).div_ceil(device_count), 1.0));
+    let wells = SparseMatrix::from_entries(device_count as usize, wells.collect());
     let groundwater = StageBuilder::new("groundwater", "linear_solve")
+        .set_setting("wells", Setting::Matrix(Arc::new(wells)))
         .set_setting("matrix", Setting::Matrix(Arc::new(matrix)))
         .set_setting("constant", Setting::Vector(vec![LEAKAGE * INITIAL_HEAD; row_count as usize].into()))
         .set_setting(
             "row_devices",
-            Setting::Vector((0..row_count).map(|row| f64::from(row * 60 / row_count)).collect()),
+            Setting::Vector((0..row_count).map(|row| f64::from(row * device_count / row_count)).collect()),
         )
         .set_number("storage", STORAGE)
         .set_number("initial", INITIAL_HEAD)
-        .set_text("method", "direct");
-    let mut deployment = build_ring(WorkflowBuilder::default().add_stage(groundwater).build().unwrap(), 60);
+        .set_text("method", "jacobi");
+    let mut deployment =
+        build_ring(WorkflowBuilder::default().add_stage(groundwater).build().unwrap(), device_count);
     (deployment.workflow.policy.region_size, deployment.layout.cell_size) = (region_size, 2);
-    let plan = nexmoor_plan::build_plan(
-        &deployment,
-        &nexmoor_processors::build_registry(),
-        nexmoor_plan::KeySource::Seeded(1),
-    );
-    plan.err().map(|error| error.to_string())
+    deployment
+}
+
+fn build_plan(deployment: &Deployment, key_source: KeySource) -> Result<Plan, String> {
+    let plan = nexmoor_plan::build_plan(deployment, &nexmoor_processors::build_registry(), key_source);
+    plan.map_err(|error| error.to_string())
+}
+
+fn parse_number_after(text: &str, prefix: &str) -> Option<u32> {
+    text.split_once(prefix)?.1.split(|character: char| !character.is_ascii_digit()).next()?.parse().ok()
 }
 
 #[test]
-fn the_planner_refuses_a_state_that_exceeds_an_item_or_a_disk() {
-    assert_eq!(find_size_error(6000, 60), None);
-    let error = find_size_error(24_000, 60).unwrap();
-    assert!(error.contains("the limit is 250000. Lower region_size"), "{error}");
-    let error = find_size_error(24_000, 16).unwrap();
-    assert!(error.contains("regions; the limit is 786432"), "{error}");
+fn the_planner_refuses_a_state_that_exceeds_a_disk_and_each_of_its_remedies_works() {
+    for (device_count, region_size, names_region_size) in [(60, 60, true), (30, 30, false)] {
+        let plan = |row_count, region_size| {
+            build_plan(&build_large_aquifer(device_count, row_count, region_size), KeySource::Seeded(1))
+        };
+        let error = plan(24_000, region_size).err().unwrap();
+        assert!(error.contains("the limit is 900000"), "{error}");
+        plan(240 * parse_number_after(&error, "at most ").unwrap(), region_size).unwrap();
+        let lower_size = parse_number_after(&error, "region_size = ");
+        assert_eq!(lower_size.is_some(), names_region_size, "{error}");
+        assert!(lower_size.is_none_or(|region_size| plan(24_000, region_size).is_ok()));
+    }
+}
+
+/// The step of under 2% leads to a manifest like one of an earlier release, which kept no reserve.
+#[test]
+fn a_plan_may_keep_the_size_of_tables_that_fit_only_without_the_reserve() {
+    let first = build_plan(&build_large_aquifer(60, 22_200, 60), KeySource::Seeded(1)).unwrap();
+    let replaced = ["3".to_string()];
+    let plan_after = |previous: &Plan, row_count| {
+        let (operator_key, manifest) = (&previous.operator_key, previous.mesh.get_manifest());
+        let accepted_losses = vec!["groundwater.rows".into(), "groundwater".into()];
+        let deployment = Deployment { accepted_losses, ..build_large_aquifer(60, row_count, 60) };
+        build_plan(&deployment, KeySource::Previous { operator_key, manifest, replaced: &replaced })
+    };
+    let error = plan_after(&first, 23_000).err().unwrap();
+    assert!(error.contains("the limit is 900000"), "{error}");
+    let steps = [22_500, 22_500];
+    steps.into_iter().fold(first, |previous, row_count| plan_after(&previous, row_count).unwrap());
+    assert!(build_plan(&build_large_aquifer(60, 22_500, 60), KeySource::Seeded(1)).is_err());
+}
+
+/// The epoch arrives when only the proposer has locked the round. See `journal/bugs/state/epoch_charges_locked_round.md`.
+#[test]
+#[should_panic(expected = "cycle 4: expected")]
+fn known_issue_an_epoch_counts_a_locked_round_that_has_reached_no_valve() {
+    let scenario = create_scenario("direct");
+    let mut run = Run::new(&scenario, 1);
+    run.run_until(2, 1.0);
+    drop_items(&mut run.simulation, |item| match item {
+        Item::Request(signed)
+        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. }) => {
+            matches!(signed.content.body, RequestBody::Commit(_))
+        }
+        _ => false,
+    });
+    run.run_until(2, 15.0);
+    let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost: Vec::new() });
+    submit_update(&mut run.simulation, &Deployment { new_epoch, ..scenario.deployment.clone() }, 0);
+    run.run_until(4, 50.0);
+    assert_eq!(run.bound_cycles, [0, 1, 4].into());
+    run.check_answers(0);
 }
