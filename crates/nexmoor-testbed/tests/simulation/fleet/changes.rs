@@ -338,3 +338,21 @@ fn a_corrupt_device_postpones_a_switch_by_at_most_15_minutes() {
     };
     assert!(simulation.wait_until(70.0, has_switched));
 }
+
+/// See `journal/bugs/fleet/pending_manifest_hides_running_one.md`.
+#[test]
+#[should_panic(expected = "the device waits for the switch")]
+fn known_issue_a_device_that_has_missed_a_manifest_waits_for_the_switch_to_a_pending_one() {
+    let scenario = create_scenario();
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    add_fault(&mut simulation, FaultKind::Crash, 7, 80.0);
+    submit_update(&mut simulation, &deployment, 0);
+    simulation.run_until(99.0);
+    pad_deployment(&mut deployment, 60_000);
+    submit_update(&mut simulation, &deployment, 0);
+    assert!(
+        simulation
+            .wait_until(200.0, |mesh| mesh.get_agent(NodeId(7)).is_some() && mesh.is_settled(NodeId(7)))
+    );
+    assert_eq!(simulation.get_manifest_version(NodeId(7)), 2, "the device waits for the switch");
+}
