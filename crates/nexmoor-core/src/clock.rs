@@ -76,6 +76,20 @@ pub(crate) fn refuse_time(runtime: &mut Runtime, header: &RequestHeader) {
     send_reading(runtime, header, runtime.environment.get_mesh_time());
 }
 
+/// Refuses the request to prepare `proposal`, which does not fit the mesh time. If its cycle has only just ended, a queue explains
+/// that, and only its author polls. A poll by every member would delay the next round too.
+pub(crate) fn refuse_proposal(runtime: &mut Runtime, header: &RequestHeader, proposal: &Proposal) {
+    let (environment, time) = (&runtime.environment, runtime.environment.get_mesh_time());
+    let is_late = proposal.get_binding_cycle().is_some_and(|cycle| {
+        let end = environment.mesh.get_policy().get_cycle_start(cycle.saturating_add(1));
+        (end..end.saturating_add(environment.timing.get_round_timeout())).contains(&time)
+    });
+    match is_late && !runtime.clock_checks.has_jumped {
+        true => send_reading(runtime, header, time),
+        false => refuse_time(runtime, header),
+    }
+}
+
 /// What this boot has done to check the median of its neighborhood.
 #[derive(Default)]
 pub(crate) struct ClockChecks {
@@ -83,7 +97,7 @@ pub(crate) struct ClockChecks {
     has_polled: bool,
     /// Whether that median has jumped since.
     has_jumped: bool,
-    /// Whether the log has bound a cycle while the mesh time was in it, which confirms that time as well as a poll.
+    /// Whether the mesh time has been [in a bound cycle](is_time_in_bound_cycle), which confirms that time as well as a poll.
     has_matched_log: bool,
     /// The result of the latest poll, as a Unix time minus the monotonic time.
     polled_offset_us: Option<i64>,
@@ -139,6 +153,17 @@ fn poll_pending_check(runtime: &mut Runtime) -> bool {
 
 fn find_latest_binding_cycle(runtime: &Runtime) -> Option<u64> {
     runtime.get_latest_proposal().get_header()?.get_latest_binding_cycle()
+}
+
+/// Returns whether the mesh time is in the latest bound cycle. A round that is prepared at the end of its cycle is decided
+/// up to a round timeout after that.
+fn is_time_in_bound_cycle(runtime: &Runtime) -> bool {
+    let environment = &runtime.environment;
+    let (policy, timeout) = (environment.mesh.get_policy(), environment.timing.get_round_timeout());
+    find_latest_binding_cycle(runtime).is_some_and(|cycle| {
+        let end = policy.get_cycle_start(cycle.saturating_add(1)).saturating_add(timeout);
+        (policy.get_cycle_start(cycle)..end).contains(&environment.get_mesh_time())
+    })
 }
 
 /// Returns whether the log has skipped cycles before `cycle`, and nothing has confirmed the mesh time in this boot.
@@ -294,8 +319,7 @@ impl Clock {
         if core::mem::take(&mut environment.has_clock_jumped) {
             transport.forwarder.detector.neighbors.record_clock_jump();
         }
-        let cycle = environment.get_cycle_position().cycle;
-        runtime.clock_checks.has_matched_log |= find_latest_binding_cycle(runtime) == Some(cycle);
+        runtime.clock_checks.has_matched_log |= is_time_in_bound_cycle(runtime);
         self.update_corroboration(runtime);
     }
 

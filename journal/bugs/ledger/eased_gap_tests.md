@@ -16,3 +16,5 @@ The four tests in `gaps.rs` had periods that are shorter than their rounds. They
 So no former period can return. The last test was set to 3.5 s for a few minutes. After an unrelated change of timing, only 9 rounds settled there, and it needs 10 to say anything about the recorder.
 
 The former periods are back beside those, as four tests that are expected to fail with "too few cycles are bound". They show a limit of the rounds, and none of the recorder.
+
+**Later.** The last test has its 3 s again. It passed by chance at first, until [three causes](../rounds/short_period_demotes_leaders.md) of the unbound cycles were removed.

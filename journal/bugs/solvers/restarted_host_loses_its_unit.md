@@ -9,3 +9,14 @@ The site waits only a stall timeout after the last commit, so the check found th
 A first request does not count, since a restarted leader sends that at once. Jacobi is unchanged, since an early commit there would turn the round to the direct method.
 
 **Tests.** That test now passes on 7 of 7 streams. `cola_finds_a_sparse_optimum_through_restarts` had been narrowed to the binding round, and judges the latest round again, which also settles on all 7.
+
+## It returned
+
+Other changes moved the timing, and the test failed again, as did 4 of 13 seeds. The iterates showed three units at other hosts, and half the rate of convergence.
+
+**Cause.** The site had repeated its request half a second *before* the restarted hosts began their units, and only a later repetition counted. The site's wait ended before the next one.
+
+**Fix.** Any repetition in that phase counts. The binding round now settles on the two seeds that had lost units.
+
+**Left.** On 2 of the 13 seeds, the cycle's second round ends at a bound of 1.04e-6, when the airtime for iterations is used up. That is the documented limit, and a change of timing can move the test's seed there.
+That round starts badly: a restarted host begins it before it has fetched the binding outcome, and its first iterate, near 0, stays with its neighbors and spoils their warm start.

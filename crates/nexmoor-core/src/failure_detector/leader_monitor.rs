@@ -78,6 +78,14 @@ fn compute_time_limit(environment: &Environment) -> Duration {
     deadline.min(position.period.saturating_sub(position.elapsed)).saturating_sub(timing.get_round_time() / 2)
 }
 
+/// Returns the longest time between two binding rounds of an honest leader, if a cycle leaves less than one phase. Its rounds
+/// then end in later cycles, and not each of them binds one.
+fn find_max_binding_interval(environment: &Environment) -> Option<Duration> {
+    let (position, timing) = (environment.get_cycle_position(), environment.timing);
+    (position.period < position.window + timing.get_phase_timeout())
+        .then(|| position.period.max(timing.get_round_timeout() * SITE_FAILOVER_TIMEOUT_COUNT))
+}
+
 /// Returns whether the leaders owe nothing more in the current cycle: only an iteration of its binding round is left, or a
 /// round after its window has found no input, or unknown operator values. Missing devices are no excuse, since a leader may have left them out.
 fn is_served(runtime: &Runtime, outcomes: &Outcomes) -> bool {
@@ -91,11 +99,10 @@ fn is_served(runtime: &Runtime, outcomes: &Outcomes) -> bool {
             && !view.evaluator.header.has_result()
             && *inputs_fixed_s >= environment.mesh.get_policy().get_window_end(position.cycle).as_secs()
     };
-    // Where a cycle leaves less than one phase, an honest leader's rounds end in later cycles too.
     let keeps_up = |view: &View| {
-        position.period < position.window + environment.timing.get_phase_timeout()
+        find_max_binding_interval(environment)
+            .is_some_and(|interval| environment.now <= view.arrival + interval)
             && view.evaluator.header.binding_cycle.is_some()
-            && environment.now <= view.arrival + position.period
             && is_finished(view)
     };
     outcomes.get_binding(runtime).is_some_and(|view| is_finished(view))
@@ -138,12 +145,14 @@ impl LeaderMonitor {
             self.excused_count += 1;
             return;
         }
+        let min_miss_time =
+            find_max_binding_interval(environment).unwrap_or(environment.timing.get_round_timeout());
         let (miss_count, start) = self.misses.get_or_insert((0, ended.start));
         *miss_count += 1;
         // If the successors fail too, they are named instead. Each turn is twice as long as the
         // previous one, since the cause may be a busy radio.
         if *miss_count > self.judged_miss_count + self.judged_miss_count.min(1 << MAX_DOUBLING_COUNT)
-            && environment.now >= *start + environment.timing.get_round_timeout()
+            && environment.now >= *start + min_miss_time
         {
             self.judged_miss_count = *miss_count;
             // A change of every site's leader costs much airtime. So it alternates with that of the proposer only while

@@ -117,6 +117,11 @@ impl OutcomeSync {
         self.announced
     }
 
+    /// Lets the neighbor at `index` ask for the latest outcome again, since its link may have lost the earlier copy.
+    pub fn handle_link_recovery(&mut self, index: usize) {
+        self.served_mask &= !(1 << index);
+    }
+
     pub fn handle_event(&mut self, environment: &Environment, event: Event) {
         let (index, progress, is_late) = match event {
             Event::Announced(index, progress) => (index, progress, false),

@@ -126,7 +126,7 @@ impl Hosting {
         {
             self.state.insert_request((stage_index, region, header.author), header.statement);
             if header.is_repetition {
-                self.state.repeated_request = Some((header.statement, runtime.environment.now));
+                self.state.repeated_request = Some(header.statement);
             }
         }
     }

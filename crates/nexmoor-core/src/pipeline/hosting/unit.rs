@@ -61,8 +61,8 @@ pub(super) struct HostState {
     /// By stage index, region and member: the latest two phases whose commits it has asked for, each with the request's serial.
     commit_requests: BTreeMap<(usize, ZoneId, NodeId), [(Digest, u64); 2]>,
     request_serial: u64,
-    /// The phase and the arrival of the latest repeated request for commits.
-    pub repeated_request: Option<(Digest, Instant)>,
+    /// The phase of the latest repeated request for commits, which may precede the start of the unit.
+    pub repeated_request: Option<Digest>,
 }
 
 impl HostState {
@@ -421,9 +421,7 @@ impl Unit {
         let is_overdue = running.plan.placement == Placement::Device
             && self.is_first_phase
             && self.has_restarted(host, running.plan)
-            && host
-                .repeated_request
-                .is_some_and(|(phase, arrival)| phase == self.phase && arrival > self.start);
+            && host.repeated_request == Some(self.phase);
         if self.commit.is_none()
             && (is_converged || is_overdue || runtime.environment.poll_deadline(Timer::UnitCommit, deadline))
         {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
@@ -143,6 +144,38 @@ fn the_council_polls_no_clock_after_an_outage_of_the_whole_mesh() {
     });
     assert_binding_cycles(&mut simulation, 3..6);
     assert_eq!(poll_count.load(Ordering::Relaxed), 0);
+}
+
+/// The rounds of this mesh take longer than its period, so every decision arrives after its cycle.
+#[test]
+fn a_binding_round_that_is_decided_after_its_cycle_ends_the_doubt_of_the_council() {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        cycle_duration_s: 3.0,
+        input_window_s: 0.1,
+        ..GenerateOptions::new(Kind::Calm, 40, 1)
+    };
+    let mut scenario = generate_scenario(&options).unwrap();
+    scenario.deployment.radio.duty_cycle_ppm = Some(1_000_000);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    assert!(
+        simulation.wait_until(300.0, |mesh| mesh
+            .get_agent(NodeId(0))
+            .unwrap()
+            .get_latest_binding_cycle()
+            .is_some())
+    );
+    let (nodes, request_count) = (super::list_devices(&simulation), Arc::new(AtomicU32::new(0)));
+    let counter = request_count.clone();
+    crate::schedules::observe_messages(&mut simulation, nodes, move |message| {
+        if let Message::Routed(Envelope { item: Item::Request(signed), .. }) = message
+            && matches!(signed.content.body, RequestBody::SignTime(_))
+        {
+            counter.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    simulation.run_for(24.0);
+    assert_eq!(request_count.load(Ordering::Relaxed), 0);
 }
 
 #[test]
