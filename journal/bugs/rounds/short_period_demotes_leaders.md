@@ -6,7 +6,7 @@
 
 **Causes,** from a trace:
 
-1. Each decision arrived after its cycle, so no member's clock ever matched a bound cycle. The proposer therefore had the time certified in every cycle, which took a tenth of the airtime.
+1. Each decision arrived after its cycle, so no member's clock ever matched a bound cycle. The proposer therefore had the time certified in every cycle, which took about a tenth of the airtime.
 2. A member that got a proposal just after its cycle took that for a wrong clock, and [polled the others](../clocks/late_proposal_starts_polls.md).
 3. No leader can serve each cycle of such a mesh, so the proposer was demoted after 6 s. Its successors are farther from the center, and were too late for nearly every cycle.
 

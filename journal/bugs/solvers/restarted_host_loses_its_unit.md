@@ -16,7 +16,7 @@ Other changes moved the timing, and the test failed again, as did 4 of 13 seeds.
 
 **Cause.** The site had repeated its request half a second *before* the restarted hosts began their units, and only a later repetition counted. The site's wait ended before the next one.
 
-**Fix.** Any repetition in that phase counts. The binding round now settles on the two seeds that had lost units.
+**Fix.** Any repetition in that phase counts. Two of the four seeds now settle, among them the traced one.
 
 **Left.** On 2 of the 13 seeds, the cycle's second round ends at a bound of 1.04e-6, when the airtime for iterations is used up. That is the documented limit, and a change of timing can move the test's seed there.
 That round starts badly: a restarted host begins it before it has fetched the binding outcome, and its first iterate, near 0, stays with its neighbors and spoils their warm start.

@@ -1,7 +1,7 @@
 # Open: an epoch charges a round that was locked and never decided
 
 A model tester rotated the operator key of a healthy mesh 1.3 s after the window (`random_operations.py`, seed 412). No valve got water in that cycle, and the ledger said `no_result`, but the allotments paid 18 m³. It missed that moment in 38 further attempts.
-In the simulator, one of 19 moments after the window shows it.
+A sweep of that moment shows it in the simulator.
 
 **Cause.** The council stops voting when the epoch's header arrives. The log migration must take over any lock, which may have been decided (M1), and then replays that round for the state.
 
