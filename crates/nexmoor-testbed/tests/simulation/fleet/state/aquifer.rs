@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nexmoor_core::manifest::{Setting, SparseMatrix};
 use nexmoor_core::wire::{Abridged, AbridgedContent, Item, RequestBody};
@@ -348,24 +349,30 @@ fn a_plan_may_keep_the_size_of_tables_that_fit_only_without_the_reserve() {
     assert!(build_plan(&build_large_aquifer(60, 22_500, 60), KeySource::Seeded(1)).is_err());
 }
 
-/// The epoch arrives when only the proposer has locked the round. See `journal/bugs/state/epoch_charges_locked_round.md`.
+/// The epoch arrives when the round is locked and not decided. See `journal/bugs/state/epoch_charges_locked_round.md`.
 #[test]
-#[should_panic(expected = "cycle 4: expected")]
+#[should_panic(expected = "the heads count a cycle without an allocation")]
 fn known_issue_an_epoch_counts_a_locked_round_that_has_reached_no_valve() {
     let scenario = create_scenario("direct");
     let mut run = Run::new(&scenario, 1);
     run.run_until(2, 1.0);
-    drop_items(&mut run.simulation, |item| match item {
-        Item::Request(signed)
-        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. }) => {
-            matches!(signed.content.body, RequestBody::Commit(_))
+    let is_committing = AtomicBool::new(false);
+    drop_items(&mut run.simulation, move |item| {
+        if let Item::Request(signed)
+        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. }) = item
+        {
+            is_committing.fetch_or(matches!(signed.content.body, RequestBody::Commit(_)), Ordering::Relaxed);
         }
-        _ => false,
+        is_committing.load(Ordering::Relaxed) && matches!(item, Item::Vote(_))
     });
     run.run_until(2, 15.0);
     let new_epoch = Some(NewEpoch { unix_time: run.simulation.get_unix_time(), lost: Vec::new() });
     submit_update(&mut run.simulation, &Deployment { new_epoch, ..scenario.deployment.clone() }, 0);
-    run.run_until(4, 50.0);
-    assert_eq!(run.bound_cycles, [0, 1, 4].into());
-    run.check_answers(0);
+    run.run_until(5, 50.0);
+    let was_offered = super::random_faults::count_settled_devices(&run, 2, ALLOCATION) > 0;
+    // The heads are those of a solver that counts the cycle, whose step a later round completes.
+    run.has_iteration = true;
+    run.bound_cycles.insert(2);
+    assert_eq!(run.check_answers(0)[&5], ROW_COUNT);
+    assert!(was_offered, "the heads count a cycle without an allocation");
 }
