@@ -69,7 +69,7 @@ pub enum StartMeshError {
     NoQuorum { quorum: u8, silent_members: String },
     #[error(
         "the start is signed, but fewer than {quorum} members of the council have stored it; run `nexmoor start` again. If \
-         their agents have restarted meanwhile, they need a new epoch"
+         they have lost their disks, they need a new epoch"
     )]
     Unconfirmed { quorum: u8 },
 }
@@ -142,7 +142,7 @@ fn explain_refusal(mesh: &Mesh, disks: &CouncilDisks, refusal: StartRefusal) -> 
     }
 }
 
-/// Returns the durable record of the start of `mesh`. That is the earlier record if a listed boot still awaits its list, as
+/// Returns the durable record of the start of `mesh`. That is the earlier record if a listed disk may still await its list, as
 /// after an interruption, and that record without its list if a quorum can vote in its log.
 async fn record_start(
     client: &Client,
@@ -154,10 +154,15 @@ async fn record_start(
     let mut previous = StartRecord::read(plan_directory)?;
     let (log_id, signed_start) = loop {
         let disks = poll_disks(client, mesh).await?;
+        let is_only_log =
+            |log_id| disks.reports.values().all(|report| report.log_id.is_none_or(|other| other == log_id));
         let is_awaited = |record: &mut StartRecord| {
             let mut nonces = disks.reports.values().filter_map(|report| report.nonce);
+            // A listed disk reports another nonce after a restart. A replay of the list admits no other disk.
+            let is_pending = record.is_pending && is_only_log(record.start.log_id);
             (record.signed_start.as_ref()).is_some_and(|start| {
-                nonces.any(|nonce| start.list.find_admitted_round(mesh, nonce).is_some())
+                (is_pending && start.list.manifest_digest == mesh.get_digest())
+                    || nonces.any(|nonce| start.list.find_admitted_round(mesh, nonce).is_some())
             })
         };
         if let Some(record) = previous.take_if(is_awaited) {
@@ -166,9 +171,9 @@ async fn record_start(
         if let Some(&StartRecord { start, .. }) = previous.as_ref()
             && start.manifest_version == mesh.get_manifest().version
             && disks.has_voting_quorum(&mesh.get_first_configuration().council)
-            && disks.reports.values().all(|report| report.log_id.is_none_or(|log_id| log_id == start.log_id))
+            && is_only_log(start.log_id)
         {
-            return Ok(StartRecord { start, signed_start: None });
+            return Ok(StartRecord { start, signed_start: None, is_pending: false });
         }
         match plan_start(mesh, previous.as_ref().map(|record| record.start), &disks) {
             Ok(StartPlan::Unneeded(log_id)) => break (log_id, None),
@@ -183,7 +188,7 @@ async fn record_start(
         }
     };
     let start = RecordedStart { log_id, manifest_version: mesh.get_manifest().version };
-    let record = StartRecord { start, signed_start };
+    let record = StartRecord { start, is_pending: signed_start.is_some(), signed_start };
     record.write(plan_directory)?;
     Ok(record)
 }
@@ -203,7 +208,7 @@ pub async fn start_mesh(
     wait_for_manifest(client, mesh).await?;
     let record = record_start(client, plan_directory, mesh, operator_key, Instant::now() + timeout).await?;
     let log_id = record.start.log_id;
-    let Some(start) = record.signed_start else {
+    let Some(start) = record.signed_start.clone() else {
         return Ok(StartedLog { log_id, is_new: false, admitted_count: 0 });
     };
     let request = StartRequest { signed_start: hex::encode(encode_value(&start)) };
@@ -215,6 +220,9 @@ pub async fn start_mesh(
             return Err(StartMeshError::Unconfirmed { quorum: council.quorum });
         }
         sleep(RETRY_INTERVAL).await;
+    }
+    if record.is_pending {
+        StartRecord { is_pending: false, ..record }.write(plan_directory)?;
     }
     Ok(StartedLog {
         log_id,

@@ -16,12 +16,16 @@ struct RecordFile {
     log_id: String,
     manifest_version: u32,
     signed_start: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_pending: bool,
 }
 
 pub(crate) struct StartRecord {
     pub start: RecordedStart,
     /// `None` if that manifest needed no list.
     pub signed_start: Option<SignedStart>,
+    /// Whether no poll has shown yet that a quorum of the council has stored `signed_start`.
+    pub is_pending: bool,
 }
 
 fn get_record_path(plan_directory: &Path) -> PathBuf {
@@ -44,6 +48,7 @@ impl StartRecord {
         Ok(Some(Self {
             start: RecordedStart { log_id, manifest_version: file.manifest_version },
             signed_start: file.signed_start.map(decode_start).transpose()?,
+            is_pending: file.is_pending,
         }))
     }
 
@@ -54,6 +59,7 @@ impl StartRecord {
             log_id: self.start.log_id.to_string(),
             manifest_version: self.start.manifest_version,
             signed_start: self.signed_start.as_ref().map(|start| hex::encode(encode_value(start))),
+            is_pending: self.is_pending,
         };
         replace_file_durably(&get_record_path(plan_directory), &encode_key_file(&file), 0o644)
     }
@@ -70,8 +76,8 @@ pub fn record_decided_manifest(
         record.start.log_id == log_id && record.start.manifest_version < manifest_version
     };
     if StartRecord::read(plan_directory)?.is_none_or(is_earlier) {
-        StartRecord { start: RecordedStart { log_id, manifest_version }, signed_start: None }
-            .write(plan_directory)?;
+        let start = RecordedStart { log_id, manifest_version };
+        StartRecord { start, signed_start: None, is_pending: false }.write(plan_directory)?;
     }
     Ok(())
 }

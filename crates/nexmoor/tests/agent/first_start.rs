@@ -1,6 +1,8 @@
 //! Only `nexmoor start` starts a log, and only once.
 
-use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::{fs, io, thread};
 
 use nexmoor::agent::types::{StatusReport, WaitOptions};
 use serde_json::{Value, json};
@@ -186,6 +188,46 @@ async fn a_mesh_runs_only_after_its_start_and_refuses_a_second_one() {
     drop(agents);
     let agents = install_devices(&mesh, "new", 0..3);
     mesh.run_checked(&format_start("plan", &agents[2]), 1, "already started");
+}
+
+/// Returns the address of a proxy for `agent` that closes a connection in place of forwarding the signed start.
+fn spawn_start_filter(agent: &TestAgent) -> SocketAddr {
+    let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), agent.address.to_string());
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut server = TcpStream::connect(&target).unwrap();
+            let (mut reader, mut writer) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut reader, &mut writer));
+            thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(length @ 1..) = client.read(&mut buffer)
+                    && !buffer.starts_with(b"PUT /v1/start")
+                    && server.write_all(&buffer[..length]).is_ok()
+                {}
+                client.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_start_that_no_device_has_stored_before_a_power_failure_is_sent_again() {
+    let mesh = TestMesh::new(3);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    let agents = install_devices(&mesh, "device", 0..3);
+    let output = mesh.run_command(&format!("start plan --agent {}", spawn_start_filter(&agents[0])));
+    assert!(!output.status.success());
+    let log_id = read_record(&mesh, "plan")["log_id"].clone();
+    drop(agents);
+    let agents = ["device0", "device1", "device2"].map(|directory| mesh.start_device(directory));
+    mesh.run_checked(&format_start("plan", &agents[0]), 0, "3 of the council's 3 members");
+    agents[1].submit_moisture(0.25).await;
+    assert_eq!(json!(agents[1].client.get_status().await.unwrap().log_id), log_id);
+    drop(agents);
+    let agents = install_devices(&mesh, "new", 0..3);
+    mesh.run_checked(&format_start("plan", &agents[0]), 1, "already started");
 }
 
 #[tokio::test]
