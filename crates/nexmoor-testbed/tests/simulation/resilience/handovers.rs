@@ -55,6 +55,17 @@ fn the_collecting_leaders_poll_their_shards_unasked_in_the_first_cycle() {
     assert!(simulation.wait_until(SETTLE_S, |_| polled_shards.lock().unwrap().len() == shard_count));
 }
 
+#[test]
+fn the_first_cycle_is_bound_in_time_although_every_request_for_a_shards_poll_is_lost() {
+    let options = SimulationOptions { starts_over_radio: true, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&create_shards(), options).unwrap();
+    drop_items(
+        &mut simulation,
+        |item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::PollShard(_))),
+    );
+    assert_binding_round(&mut simulation, WINDOW_S);
+}
+
 /// A round without a result has to replace the sites before the region's poll can start.
 #[test]
 #[should_panic(expected = "the binding answers are late")]
