@@ -162,9 +162,10 @@ async fn wait_for_receipt(
             driver.agent.get_acknowledgment_timeout(),
             matches!(ticket, Ticket::Command(_)),
             matches!(ticket, Ticket::Input(_)) && driver.agent.is_history_lost(),
+            driver.get_mesh().get_policy().input_replicas > 0,
         ))
     };
-    let (mut receipts, default_timeout, is_command, needs_decision) =
+    let (mut receipts, default_timeout, is_command, needs_decision, has_replicas) =
         handle.call_driver(start_submission).await??;
     let deadline = deadline.unwrap_or(start + default_timeout.min(MAX_DEFAULT_TIMEOUT));
     let Ok(write) = tokio::time::timeout(WRITE_TIMEOUT, receipts.write).await else {
@@ -173,6 +174,10 @@ async fn wait_for_receipt(
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_timeout", message));
     };
     let write = write.map_err(|_| Stopping)?;
+    if !has_replicas {
+        // The driver's thread sends a local acknowledgment just after the outcome of the write, and before it serves this call.
+        _ = handle.call_driver(|_| ()).await;
+    }
     let receipt = match write == WriteOutcome::Stored {
         false => Receipt::WriteFailed,
         // An expired timer would still wait for the runtime's next tick.

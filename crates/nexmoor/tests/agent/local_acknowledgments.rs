@@ -79,6 +79,17 @@ async fn a_wiped_device_acknowledges_locally_once_a_round_has_confirmed_it() {
     assert_eq!(post_input(&mesh.start_agent(0)), 200);
 }
 
+#[tokio::test]
+async fn a_submission_that_does_not_wait_is_acknowledged_with_its_write() {
+    let mesh = TestMesh::with_settings(3, &[("input_replicas", "0")]);
+    let agents = mesh.start_agents();
+    agents[0].submit_moisture(0.25).await;
+    for index in 0..200 {
+        let body = format!(r#"{{"moisture": 0.{index:03}}}"#);
+        assert_eq!(agents[0].post_json("/v1/input?timeout_s=0", &body).status, 200, "submission {index}");
+    }
+}
+
 /// Under a later plan with replicas, no round would wait for the input that such a device acknowledges.
 #[test]
 fn a_restored_device_acknowledges_under_no_former_rule_since_no_plan_changes_it() {
