@@ -158,7 +158,7 @@ async fn record_start(
             |log_id| disks.reports.values().all(|report| report.log_id.is_none_or(|other| other == log_id));
         let is_awaited = |record: &mut StartRecord| {
             let mut nonces = disks.reports.values().filter_map(|report| report.nonce);
-            // A listed disk reports another nonce after a restart. A replay of the list admits no other disk.
+            // Only an agent of an earlier release reports a listed nonce again. A replay of the list admits no other disk.
             let is_pending = record.is_pending && is_only_log(record.start.log_id);
             (record.signed_start.as_ref()).is_some_and(|start| {
                 (is_pending && start.list.manifest_digest == mesh.get_digest())

@@ -19,4 +19,6 @@ What matters is that an image from the installation holds no listed nonce.
 
 **Cost.** One write before the first reply of a boot, so a member with a full disk is now late instead of listed. A copy of a running disk is a rolled-back one from that boot's first poll on, even if a later poll is the one that is signed.
 
+Two bugs followed: [images from before the signed poll voted](image_before_start_votes.md), and [the command did not send its list again](signed_start_not_sent_again.md).
+
 **Tests.** `members_that_restart_during_the_start_vote` was the expected failure. `a_disk_copy_from_a_boot_that_the_start_does_not_list_does_not_vote` guards against the second option.

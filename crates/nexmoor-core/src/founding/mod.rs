@@ -1,6 +1,6 @@
 //! How a log starts: the operator signs the nonces of the council's empty disks.
 //!
-//! Invariant: a nonce belongs to one boot, which stores it only when it answers a poll. So a signed list admits no disk that is emptied
+//! Invariant: a nonce belongs to one reply to a poll, and is stored only for that reply. So a signed list admits no disk that is emptied
 //! afterwards or restored to an earlier copy, however often it is replayed (F1 in `docs/internals/protocol.md`).
 
 mod disk_poll;

@@ -5,6 +5,7 @@
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
 use crate::crypto::Digest;
 use crate::founding::{
@@ -28,8 +29,9 @@ struct LinkState {
 }
 
 pub(crate) struct Starting {
-    /// It is stored only when this boot answers a poll, so no earlier copy of the disk holds it.
-    nonce: u64,
+    /// The nonces that this boot has reported, and last the one for its next reply. That one is stored only when a poll asks
+    /// for it, so no earlier copy of the disk holds it.
+    nonces: RangeInclusive<u64>,
     /// By the index of the neighbor.
     links: Vec<LinkState>,
     poll: Option<DiskPoll>,
@@ -50,8 +52,10 @@ pub(super) fn offer_start(runtime: &mut Runtime, index: usize) {
 
 impl Starting {
     pub fn new(config: &AgentConfig) -> Self {
+        // The shift leaves room for counting up.
+        let nonce = Digest::compute("start nonce", &config.seed).to_short() >> 1;
         Self {
-            nonce: Digest::compute("start nonce", &config.seed).to_short(),
+            nonces: nonce..=nonce,
             links: alloc::vec![LinkState::default(); config.mesh.get_peers(config.node).len()],
             poll: None,
             start_revision: 0,
@@ -67,13 +71,14 @@ impl Starting {
         self.links[index].conflicting_log_id
     }
 
-    /// Stores this boot's nonce if a start can admit the disk by it, so that a restart before that start's arrival keeps it.
+    /// Stores this boot's next nonce if a start can admit the disk by it, so that a restart before that start's arrival keeps it.
     fn store_nonce(&mut self, runtime: &mut Runtime) {
         let member = runtime.get_member_state();
-        if member.get_complete_from().is_none() && !member.start_nonces.contains(&self.nonce) {
+        if member.get_complete_from().is_none() && !member.start_nonces.contains(&self.nonces) {
             let nonces = &mut runtime.store.modify_state().member.start_nonces;
+            nonces.retain(|stored| stored.start() != self.nonces.start());
             nonces.drain(..nonces.len().saturating_sub(MAX_NONCE_COUNT - 1));
-            nonces.push(self.nonce);
+            nonces.push(self.nonces.clone());
             self.start_revision = runtime.store.request_durability();
         }
     }
@@ -82,7 +87,7 @@ impl Starting {
         let (mesh, device) = (&runtime.environment.mesh, runtime.get_device_state());
         let start = device.log_identity.get_start();
         DiskReport {
-            nonce: runtime.get_member_state().get_complete_from().is_none().then_some(self.nonce),
+            nonce: runtime.get_member_state().get_complete_from().is_none().then_some(*self.nonces.end()),
             log_id: runtime.get_log_id(),
             has_start: start.is_some_and(|start| start.list.manifest_digest == mesh.get_digest()),
             has_decision: runtime.get_chain().get_latest_decision().is_some()
@@ -110,7 +115,9 @@ impl Starting {
             let state = runtime.store.modify_state();
             state.device.log_identity = LogIdentity::Started(start.clone());
             if state.member.get_complete_from().is_none() {
-                let mut nonces = state.member.start_nonces.iter().chain([&self.nonce]);
+                let ranges = state.member.start_nonces.iter().chain([&self.nonces]);
+                let is_own = |nonce: &&u64| ranges.clone().any(|range| range.contains(nonce));
+                let mut nonces = start.list.nonces.iter().filter(is_own);
                 state.member.admitted_round =
                     nonces.find_map(|nonce| start.list.find_admitted_round(&mesh, *nonce));
             }
@@ -186,6 +193,7 @@ impl Starting {
                 let reply = runtime
                     .sign_request(header.statement, RequestBody::DiskReport(self.describe_disk(runtime)));
                 runtime.send_reply(header.author, &reply);
+                self.nonces = *self.nonces.start()..=self.nonces.end() + 1;
             }
             RequestBody::DiskReport(report) => {
                 self.poll

@@ -86,6 +86,27 @@ fn a_disk_copy_from_a_boot_that_the_start_does_not_list_does_not_vote() {
     assert!(!settles_new_input(&mut simulation, NodeId(2)));
 }
 
+/// As above, but the start lists the boots whose disks were copied.
+#[test]
+fn a_disk_copy_from_before_the_signed_poll_does_not_vote() {
+    let scenario = create_scenario(3, [(0, 1), (0, 2), (1, 2)]).add_readings(0, |_| vec![1.0]).add_fault(
+        FaultKind::StaleDisk { snapshot_at_s: 20.0 },
+        0..2,
+        100.0,
+        101.0,
+    );
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+    simulation.run_until(2.0);
+    simulation.update_agent(NodeId(0), nexmoor_core::Agent::start_disk_poll).unwrap();
+    simulation.run_until(25.0);
+    simulation.start_mesh(NodeId(2)).unwrap();
+    simulation.run_for(SETTLE_S);
+    acknowledge_input(&mut simulation, NodeId(2), 2.0);
+    simulation.run_until(102.0);
+    assert!(!settles_new_input(&mut simulation, NodeId(2)), "the copies have voted");
+}
+
 /// Devices 4 and 5 are late. They decide a round with 0, 1 and 2, lose their disks, and then meet 3, which has missed that
 /// round, and 2, which has been restored. Those four are a quorum, with too few early members.
 #[test]
