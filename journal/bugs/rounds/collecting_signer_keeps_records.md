@@ -22,5 +22,6 @@ My first version dropped the other leaders' chunks when a chunk arrived. A membe
 
 **Test.** `a_collecting_member_frees_the_records_of_former_leaders`. Two failovers in a shard of 32 devices add 74 kB to a spare member's heap, and added 154 kB without the fix.
 
-**What remains.** The other rows are within their limits, and each has a reader. With the archive they still exceed the target of 512 kB, so `known_issue_the_heap_exceeds_its_target_after_1000_cycles_on_200_devices` stays.
+**What remains.** I had expected the fix to lower the soak's largest heap. It still grows from 365 to 535 kB. In the trace, the largest heap was that of a storing member, and its health reports made up most of the growth.
+The other rows are within their limits, and each has a reader. With the archive they still exceed the target of 512 kB, so `known_issue_the_heap_exceeds_its_target_after_1000_cycles_on_200_devices` stays.
 Expiring health reports would save most, and would lose those that a stopped recorder has yet to fetch.
