@@ -10,7 +10,7 @@ A model tester planned 19,000 rows for 40 devices with f040e541, and upgraded (`
 | Double the stored state. | Every device would have to reserve 6 MiB more of its disk. |
 | **Raise the item's limit to 352,000 bytes, and check only the member.** | Chosen. Whatever a member can store, it can send. |
 
-**Fix.** A member may store 900,000 bytes, about 21,000 rows. A plan that enlarges the previous one's tables by at most 2% may use the whole 1 MiB.
+**Fix.** A member may store 900,000 bytes, about 20,000 rows. A plan that enlarges the previous one's tables by at most 2% may use the whole 1 MiB.
 The refusal states the share of the rows that fits. It names a lower `region_size` only if a trial plan with that one fits.
 
 **Cost.** Incomplete items may take 96 kB more memory. A refusal takes up to three further plans.

@@ -887,11 +887,16 @@ fn every_method_keeps_a_years_errors_within_the_tolerance() {
 #[test]
 #[should_panic(expected = "every extra round of the cycle is pending")]
 fn known_issue_commands_keep_the_extra_rounds_pending_under_a_low_duty_cycle() {
+    // About one duty cycle in three shows it.
+    (75_000..100_000).step_by(1000).for_each(assert_some_extra_round_has_state);
+}
+
+fn assert_some_extra_round_has_state(duty_cycle_ppm: u32) {
     let mut deployment = build_district("never", 0.0);
-    deployment.radio.duty_cycle_ppm = Some(80_000);
+    deployment.radio.duty_cycle_ppm = Some(duty_cycle_ppm);
     let simulation = &mut Run::new(&deployment).simulation;
     let mut index = 0;
-    for cycle in 0..30 {
+    for cycle in 0..8 {
         let mut reasons = std::collections::BTreeMap::new();
         for _ in 0..PERIOD_S as u32 {
             index += 1;
