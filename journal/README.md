@@ -18,7 +18,7 @@ The [manual](../README.md#documentation) describes the present.
 | How does a reading reach the root sooner? | [way-up](decisions/way-up.md) |
 | Where does a cycle's time go? | [time-table](decisions/time-table.md) |
 | Which cases still miss their targets? | [where-the-round-stands](decisions/where-the-round-stands.md) |
-| Why is the first cycle slow? | [first-cycle](decisions/first-cycle.md), [cold-starts](decisions/cold-starts.md) |
+| Why is the first cycle slow? | [first-cycle](decisions/first-cycle.md), [cold-starts](decisions/cold-starts.md), [relay-contention](decisions/relay-contention.md), [failures-at-the-first-window](decisions/failures-at-the-first-window.md) |
 | Why is one region late in the first cycle? | [stragglers](decisions/stragglers.md) |
 | When does a device sign and send a record? | [submitter](decisions/submitter.md) |
 | What else used the radio during the binding round? | [binding-round-airtime](decisions/binding-round-airtime.md) |
@@ -42,7 +42,7 @@ The [manual](../README.md#documentation) describes the present.
 | Which devices are provably 3-robust? | [robustness](decisions/robustness.md) |
 | How do subscriptions work? | [pubsub](decisions/pubsub.md) |
 | What happens to an input that cannot count? | [input-losses](decisions/input-losses.md) |
-| How old is an input? | [input-ages](decisions/input-ages.md), [corrected-input-dates](decisions/corrected-input-dates.md), [timely-records](decisions/timely-records.md) |
+| How old is an input? | [input-ages](decisions/input-ages.md), [corrected-input-dates](decisions/corrected-input-dates.md), [timely-records](decisions/timely-records.md), [measured-steps](decisions/measured-steps.md) |
 | How does an operator change a value? | [operator-commands](decisions/operator-commands.md) |
 | How is a plan judged against the running manifest? | [plan-descent](decisions/plan-descent.md), [operator-histories](decisions/operator-histories.md) |
 | Which changes need an epoch? | [epoch-by-refusal](decisions/epoch-by-refusal.md) |
@@ -102,7 +102,7 @@ The [manual](../README.md#documentation) describes the present.
 | How does the office see the mesh, and explain a late cycle? | [health](decisions/health.md), [cycle-outcome](decisions/cycle-outcome.md) |
 | What is a repeater, and which links does `plan` suggest? | [repeaters](decisions/repeaters.md) |
 | How do results reach an MQTT broker? | [mqtt](decisions/mqtt.md) |
-| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [report-batches](decisions/report-batches.md), [batch-signatures](decisions/batch-signatures.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md), [standby-copies](decisions/standby-copies.md), [catch-up](decisions/catch-up.md) |
+| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [report-batches](decisions/report-batches.md), [batch-signatures](decisions/batch-signatures.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md), [standby-copies](decisions/standby-copies.md), [catch-up](decisions/catch-up.md), [full-size-billing](decisions/full-size-billing.md) |
 | Which ambiguous files are refused? | [refusing-to-guess](decisions/refusing-to-guess.md) |
 | Which surveyed links are kept? | [survey-pruning](decisions/survey-pruning.md) |
 
@@ -118,7 +118,7 @@ The [manual](../README.md#documentation) describes the present.
 | How are faults found? | [fault-search](decisions/fault-search.md), [endurance](decisions/endurance.md), [protocol-review](decisions/protocol-review.md), [library-assumptions](decisions/library-assumptions.md) |
 | What did a late answer wait for? | [named-timers](decisions/named-timers.md) |
 | How is a round's critical path traced? | [round-account](decisions/round-account.md) |
-| Does a test exercise its fault, on any random stream? | [scripted-edits](decisions/scripted-edits.md), [marginal-tests](decisions/marginal-tests.md), [marginal-tests-of-the-round](decisions/marginal-tests-of-the-round.md), [restored-checks](decisions/restored-checks.md) |
+| Does a test exercise its fault, on any random stream? | [scripted-edits](decisions/scripted-edits.md), [marginal-tests](decisions/marginal-tests.md), [marginal-tests-of-the-round](decisions/marginal-tests-of-the-round.md), [restored-checks](decisions/restored-checks.md), [second-reading-of-state-and-input-tests](decisions/second-reading-of-state-and-input-tests.md) |
 
 ## Replaced designs
 

@@ -20,7 +20,8 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [expired_subscriptions_block_new_one](clients/expired_subscriptions_block_new_one.md): Expired subscriptions blocked a new one
 - [half_close_gets_no_reply](clients/half_close_gets_no_reply.md): A client that half-closes gets no reply (**open**)
 - [half_close_reports_shutdown](clients/half_close_reports_shutdown.md): A half-closed connection was told that the agent is shutting down
-- [ignored_input_counts_after_restart](clients/ignored_input_counts_after_restart.md): Partly open: an ignored sensor counted after a restart (**open**)
+- [ignored_input_counts_after_restart](clients/ignored_input_counts_after_restart.md): An ignored sensor counted after a restart
+- [ignored_reading_of_unaware_device](clients/ignored_reading_of_unaware_device.md): A device that did not know the command had its ignored reading counted
 - [input_read_as_submission_time](clients/input_read_as_submission_time.md): A simulation read an input field as the submission time
 - [long_window_refuses_clients](clients/long_window_refuses_clients.md): An input window of an hour made the clients fail
 - [nested_value_breaks_python_subscriber](clients/nested_value_breaks_python_subscriber.md): A neighbor's nested value raised `RecursionError`
@@ -29,6 +30,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [publisher_return](clients/publisher_return.md): A subscription waited for its backoff after its publisher's return
 - [pubsub_age_after_pause](clients/pubsub_age_after_pause.md): `age_s` was too low after a pause of the publisher
 - [pubsub_stale_backlog](clients/pubsub_stale_backlog.md): Copies of one tag queued behind the airtime budget (**open**)
+- [python_value_errors](clients/python_value_errors.md): The Python client raised other errors than its own
 - [roll_call_blocks_client](clients/roll_call_blocks_client.md): A roll call without a round blocked waiting clients until the next cycle
 - [status_acknowledges_early](clients/status_acknowledges_early.md): The status acknowledged an input that the reply did not
 - [tag_value_not_exported](clients/tag_value_not_exported.md): `Client::publish_value` took a type that no public crate exported
@@ -65,6 +67,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [first_record_lacks_measured_age](clocks/first_record_lacks_measured_age.md): The first record of a restarted agent misdated its input
 - [first_rounds_after_a_forward_step](clocks/first_rounds_after_a_forward_step.md): The first rounds after a forward step drop devices, or stall (**open**)
 - [future_dated_input_never_expires](clocks/future_dated_input_never_expires.md): A restart kept an input's date in the future
+- [late_proposal_starts_polls](clocks/late_proposal_starts_polls.md): A late proposal made the whole council poll the clocks
 - [minority_clock_ahead_stops_rounds](clocks/minority_clock_ahead_stops_rounds.md): A few adjacent wrong clocks stopped the rounds
 - [minority_clock_behind_takes_binding](clocks/minority_clock_behind_takes_binding.md): A few clocks in 1970 took every binding round
 - [minority_clock_expires_other_inputs](clocks/minority_clock_expires_other_inputs.md): Four wrong clocks expired the inputs of twelve other devices
@@ -108,7 +111,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K-F5](fleet/K-F5.md): Open: a device that restarts into a new manifest lacks that cycle's binding answer
 - [K3](fleet/K3.md): A plan without a stage ended its state, even if it never ran
 - [K39](fleet/K39.md): A cap passed to another farm, a moved cap lost its value, and `--set` was forgotten
-- [K52](fleet/K52.md): Site members that failed after the check stalled a switch (**open**)
+- [K52](fleet/K52.md): Site members that failed after the check stalled a switch
 - [K56](fleet/K56.md): An address that disappeared after its check stopped the agent
 - [K57](fleet/K57.md): A full disk cut the mesh at the next manifest
 - [K63](fleet/K63.md): A delayed switch to a longer period left whole periods without water (**open**)
@@ -158,6 +161,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [new_key_strands_device](fleet/new_key_strands_device.md): A device whose neighbors were all replaced kept the former manifest
 - [outdated_plan_drops_input](fleet/outdated_plan_drops_input.md): A plan from an outdated backup dropped acknowledged inputs without consent
 - [outdated_plan_moves_usage](fleet/outdated_plan_moves_usage.md): A plan from an outdated backup gave the usage and the heads to other farms and rows
+- [pending_manifest_hides_running_one](fleet/pending_manifest_hides_running_one.md): Open: a device that has missed a manifest waits for the next one (**open**)
 - [plan_stuck_behind_replacement](fleet/plan_stuck_behind_replacement.md): A plan did not pass a replaced cut vertex
 - [planned_sites_down](fleet/planned_sites_down.md): A rotation stopped all rounds after planned site members had died
 - [quota_reverts_after_drop](fleet/quota_reverts_after_drop.md): A quota reverted after `--drop-parameters`
@@ -252,9 +256,11 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [concluding_iteration_not_recorded](ledger/concluding_iteration_not_recorded.md): A power failure at the end of an iteration lost the cycle
 - [converted_receipts_never_replicated](ledger/converted_receipts_never_replicated.md): A report from before an upgrade never showed its second copy
 - [cut_off_replica_never_listed](ledger/cut_off_replica_never_listed.md): A recorder skipped what a cut-off replica had held for over 90 minutes
+- [dashboard_makes_replicas_drop_reports](ledger/dashboard_makes_replicas_drop_reports.md): A dashboard made replicas drop reports that no ledger had
 - [dead_device_billed](ledger/dead_device_billed.md): A device that failed in the input window was billed
 - [eased_gap_tests](ledger/eased_gap_tests.md): Five tests that were eased when ended cycles stopped binding
 - [endless_health_pages](ledger/endless_health_pages.md): A corrupt holder could keep the recorder fetching health reports
+- [epoch_hides_older_rounds](ledger/epoch_hides_older_rounds.md): A recorder never asked for the old rounds between an outage and an epoch
 - [export_only_gaps](ledger/export_only_gaps.md): `export` listed no gap in an interval without a recorded cycle
 - [from_hides_earlier_water](ledger/from_hides_earlier_water.md): `export --from` omitted the note on water before the ledger's first cycle
 - [full_disk_hides_old_rounds](ledger/full_disk_hides_old_rounds.md): A holder with a full disk served none of its old rounds
@@ -268,6 +274,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [ledger_foreign_key_blocks_correction](ledger/ledger_foreign_key_blocks_correction.md): A user's foreign key blocked the correction of a bill
 - [ledger_math_index_stops_recording](ledger/ledger_math_index_stops_recording.md): An index with `floor` stopped the recording
 - [longer_period_postdates_outage_water](ledger/longer_period_postdates_outage_water.md): A returning device dated outage water to a future cycle
+- [longer_period_shortens_archive](ledger/longer_period_shortens_archive.md): A longer period cut the 72 hours of rounds
 - [mqtt_zeroes_allocation_after_rotation](ledger/mqtt_zeroes_allocation_after_rotation.md): After a move of the ledger, MQTT replaced allocations with 0
 - [old_boots_evict_new_reports](ledger/old_boots_evict_new_reports.md): Reports of old boots made a replica evict new ones
 - [old_ledger_read_only](ledger/old_ledger_read_only.md): A ledger of 0.2.0 did not open on read-only storage
@@ -286,10 +293,12 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [recorder_skips_named_manifests](ledger/recorder_skips_named_manifests.md): A recorder did not ask for the manifests that reports name
 - [region_unbilled](ledger/region_unbilled.md): Delivered water was exported as 0, in silence
 - [released_after_cycle_end](ledger/released_after_cycle_end.md): Water that no agent offered was billed
+- [renumbered_sequence_hides_deletion](ledger/renumbered_sequence_hides_deletion.md): `verify` missed a deleted report whose sequence row was renumbered
 - [repaired_neighbor_unbilled](ledger/repaired_neighbor_unbilled.md): Water that followed a neighbor's repair was not billed
 - [repeated_outage_reports_billed_twice](ledger/repeated_outage_reports_billed_twice.md): Repeated outage reports were billed twice once there were over 32
 - [replaced_device_fails_verify](ledger/replaced_device_fails_verify.md): Replacing a dead device made `verify` fail
-- [report_repeated_after_disk_loss_billed_twice](ledger/report_repeated_after_disk_loss_billed_twice.md): A claim's report that is repeated as outage water on an empty disk was billed twice
+- [report_repeated_after_disk_loss_billed_twice](ledger/report_repeated_after_disk_loss_billed_twice.md): A claim's report that is repeated as outage water on an empty disk was billed twice (**open**)
+- [restart_truncates_archived_round](ledger/restart_truncates_archived_round.md): A restart overwrote an archived round with a part of it
 - [restarted_absent_device_unbilled](ledger/restarted_absent_device_unbilled.md): An absent device offers water after a restart, and is not billed
 - [restarted_recorder_lacks_holders](ledger/restarted_recorder_lacks_holders.md): A restarted recorder lost the cycles before a fleet change
 - [restored_ledger_not_corrected](ledger/restored_ledger_not_corrected.md): A running recorder did not correct a restored ledger again
@@ -344,7 +353,10 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 ## modflow
 
 - [K-B10](modflow/K-B10.md): Settled heads differ from MODFLOW's
-- [excursion_error_stays](modflow/excursion_error_stays.md): Heads that returned to their range kept the error of the excursion (**open**)
+- [diverged_heads_imported](modflow/diverged_heads_imported.md): The importer accepted heads that were NaN
+- [drains_leave_no_range](modflow/drains_leave_no_range.md): Scaled drains got a valid range of zero width
+- [dry_cells_keep_error](modflow/dry_cells_keep_error.md): Heads settled meters wrong after cells had been dry
+- [excursion_error_stays](modflow/excursion_error_stays.md): Heads that returned to their range kept the error of the excursion
 - [modflow_auxiliary_array](modflow/modflow_auxiliary_array.md): The MODFLOW importer lost a recharge multiplier
 - [modflow_buoyancy_rhs](modflow/modflow_buoyancy_rhs.md): A model with buoyancy on the right-hand side settled on wrong heads
 - [modflow_drains_past_range](modflow/modflow_drains_past_range.md): Heads settled meters off under field drains
@@ -369,7 +381,9 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [device_status_hides_degraded_link](monitoring/device_status_hides_degraded_link.md): `status --device` called a degraded link good
 - [empty_ledger_lacks_outage_alert](monitoring/empty_ledger_lacks_outage_alert.md): A ledger without a cycle raised no critical alert
 - [explain_blames_link_for_switch](monitoring/explain_blames_link_for_switch.md): `explain` blamed a working link for a fleet change
+- [explanation_stays_late](monitoring/explanation_stays_late.md): MQTT's explanation called a cycle late that every other view called on time
 - [idle_scrapes_stop_recorder](monitoring/idle_scrapes_stop_recorder.md): Idle scrapes stopped the recorder
+- [late_report_after_move](monitoring/late_report_after_move.md): MQTT omits a late report about a cycle of a moved ledger (**open**)
 - [metrics_frozen_after_clock_step](monitoring/metrics_frozen_after_clock_step.md): After clocks that were ahead, no alert fired
 - [mqtt_cursor_ahead](monitoring/mqtt_cursor_ahead.md): An MQTT cursor of the future published nothing
 - [mqtt_exits_before_ledger_exists](monitoring/mqtt_exits_before_ledger_exists.md): `mqtt` exited before the recorder had created the ledger
@@ -380,12 +394,14 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [recorder_with_metrics_exits_on_lock](monitoring/recorder_with_metrics_exits_on_lock.md): A recorder with metrics exited on a locked ledger
 - [shorter_period_raises_alerts](monitoring/shorter_period_raises_alerts.md): A plan with a shorter period raised false alerts
 - [unreported_link_counts_as_good](monitoring/unreported_link_counts_as_good.md): A link without a report counted as good
+- [unreported_problem_codes](monitoring/unreported_problem_codes.md): The office never heard of a device whose archive files cannot be written
 - [views_disagree_on_late_cycles](monitoring/views_disagree_on_late_cycles.md): The views disagreed on which cycles were late
 
 ## planner
 
 - [K-B11](planner/K-B11.md): Devices that were sorted before the first plan take other rows
 - [K-B9](planner/K-B9.md): A misspelled group that does not resemble the capped one escapes its cap
+- [K35](planner/K35.md): Partly open: a first plan takes the wrong rows from files that are sorted alike (K35) (**open**)
 - [caps_above_header](planner/caps_above_header.md): Rows above the chosen header vanished
 - [caps_first_export_dropped](planner/caps_first_export_dropped.md): A cap above a second header was lost
 - [caps_grouped_digits](planner/caps_grouped_digits.md): A cap of 1200 with a thousands separator was read as 1.2 or 1
@@ -396,6 +412,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [ditto_marks_swallow_row](planner/ditto_marks_swallow_row.md): Two ditto marks removed a cap
 - [float_node_names_lose_answers](planner/float_node_names_lose_answers.md): Python nodes that are whole floats get no answers
 - [google_sheets_name_drops_caps](planner/google_sheets_name_drops_caps.md): `caps - Sheet1.csv` was ignored in silence
+- [large_model_refused](planner/large_model_refused.md): `plan` refused large aquifers that were running
 - [limit_printed_in_full](planner/limit_printed_in_full.md): An error printed a limit of 309 digits
 - [marker_as_share](planner/marker_as_share.md): A dash as an observer's share made it pump
 - [neighbor_zone_unresolved](planner/neighbor_zone_unresolved.md): A device with a routable address could not reach a link-local neighbor
@@ -422,6 +439,8 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [storage_heading_drops_transient](planner/storage_heading_drops_transient.md): Another heading for the storage made a transient aquifer steady
 - [summary_size_underestimated](planner/summary_size_underestimated.md): `plan` accepted built-in statistics that stop all rounds
 - [unrelated_file_blocks_plan](planner/unrelated_file_blocks_plan.md): An unrelated workbook blocked a plan
+- [usage_check_refuses_names](planner/usage_check_refuses_names.md): The check for a usage column refused names and prices
+- [usage_heading_ignored](planner/usage_heading_ignored.md): Another heading for the usage began each allotment at 0
 - [valid_ranges_setting_overwritten](planner/valid_ranges_setting_overwritten.md): A data file replaced a stage's own valid range
 - [wells_range_dropped](planner/wells_range_dropped.md): A valid range in feet was dropped
 - [write_directory_drops_settings](planner/write_directory_drops_settings.md): `write_directory` omitted the settings
@@ -489,6 +508,8 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [K46](rounds/K46.md): A wiped device that restarted stayed in an input conflict
 - [K47](rounds/K47.md): Nothing bounded an agent's passes, and nothing restarted one that hung
 - [K48](rounds/K48.md): Two to five devices cut off a committee of a sparse mesh (partly open) (**open**)
+- [K49_K53_K60](rounds/K49_K53_K60.md): Open: three stops that only an operator or the next cycle ends (**open**)
+- [K58](rounds/K58.md): Without replicas, members with full disks kept their seats
 - [binding_after_outage](rounds/binding_after_outage.md): Site members that had missed the binding round never got its answer
 - [binding_fetch_dropped](rounds/binding_fetch_dropped.md): A release to all devices dropped the fetches of the binding round (fixed)
 - [binding_rerun_stalls](rounds/binding_rerun_stalls.md): The binding allocation did not return after a power failure (fixed)
@@ -499,6 +520,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [budget_wait_restarts](rounds/budget_wait_restarts.md): The airtime budget's wait left no time for the round (partly fixed) (**open**)
 - [busy_clients_stop_binding_rounds](rounds/busy_clients_stop_binding_rounds.md): Busy clients stopped the binding rounds
 - [busy_devices_stall_batch](rounds/busy_devices_stall_batch.md): Fast sensors stalled their region's batch
+- [collecting_signer_keeps_records](rounds/collecting_signer_keeps_records.md): A collecting site's members never freed the records of a former leader (**open**)
 - [collecting_site_leaves_its_shard](rounds/collecting_site_leaves_its_shard.md): A collecting site was replaced 12 hops outside its shard
 - [concluded_phase_unanswered](rounds/concluded_phase_unanswered.md): Signers ignored a request for a phase that they had concluded (fixed)
 - [configuration_after_outcome](rounds/configuration_after_outcome.md): A new configuration reached devices after their outcome (fixed)
@@ -516,6 +538,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [distant_voters](rounds/distant_voters.md): The proposer waited for voters 35 hops away while nearer ones were idle
 - [dropped_stream_not_polled](rounds/dropped_stream_not_polled.md): A poll skipped a device whose latest record was dropped with a stream
 - [earlier_boot_displaces_record](rounds/earlier_boot_displaces_record.md): An emptied leader stayed `catching_up` for a round timeout (fixed)
+- [earlier_quorum_carries_region](rounds/earlier_quorum_carries_region.md): A cycle was bound on the previous cycle's poll
 - [earlier_records_count_as_presence](rounds/earlier_records_count_as_presence.md): A full poll counted records from before a cut as presence
 - [emptied_leader_fetches_deleted_table](rounds/emptied_leader_fetches_deleted_table.md): An emptied leader waited for a table that nobody held
 - [empty_disk_voter_is_silent](rounds/empty_disk_voter_is_silent.md): A voter on an empty disk cost a hedge delay, and each spare another
@@ -537,17 +560,23 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [heavy_loss_drains_airtime_budget](rounds/heavy_loss_drains_airtime_budget.md): Minutes of heavy loss made the next cycle late
 - [hedge_behind_own_queue](rounds/hedge_behind_own_queue.md): A leader asked spare signers while its request was still queued
 - [held_records_count_as_presence](rounds/held_records_count_as_presence.md): Records that a leader had held since before a cut counted as presence
+- [image_before_start_votes](rounds/image_before_start_votes.md): Disk images from before the start decided a round again
+- [late_answers_close_no_batch](rounds/late_answers_close_no_batch.md): A connected quorum was polled again and again without a result
 - [late_readings_cost_rounds](rounds/late_readings_cost_rounds.md): Readings that were 0.1 s late took a round each
 - [late_recoveries](rounds/late_recoveries.md): Partly open: some recoveries of real agents take over 30 s (**open**)
 - [leader_crash_loop_exhausts_tables](rounds/leader_crash_loop_exhausts_tables.md): Twelve restarts of a leader stopped the rounds until the scheduled one
 - [leader_exhausts_table_limit](rounds/leader_exhausts_table_limit.md): A leader's restarts during an outage delayed the recovery
+- [leader_without_site_keeps_its_work](rounds/leader_without_site_keeps_its_work.md): Only a leader knew that its site had failed
 - [leftover_batch_delays_the_next_poll](rounds/leftover_batch_delays_the_next_poll.md): A batch without a round delayed the next scheduled round
+- [local_acknowledgment_races_reply](rounds/local_acknowledgment_races_reply.md): Without replicas, a submission that did not wait got a 202 at random
 - [lost_demands](rounds/lost_demands.md): A stored input got no round in time (fixed)
 - [members_wait_for_each_others_table](rounds/members_wait_for_each_others_table.md): Two new members waited for each other's table, and their region got no outcome
 - [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
 - [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
+- [new_boot_ignores_repeated_poll](rounds/new_boot_ignores_repeated_poll.md): A new boot ignored the polls for its lost record (**open**)
 - [one_device_holds_shard](rounds/one_device_holds_shard.md): One device made its collecting leader hold every record of the shard
 - [one_message_stops_rounds](rounds/one_message_stops_rounds.md): One message of 4 kB stopped all rounds for over 200 s
+- [outcome_refused_after_link_returns](rounds/outcome_refused_after_link_returns.md): A neighbor got no outcome after its link had returned
 - [partition_displaces_the_proposer](rounds/partition_displaces_the_proposer.md): After a partition, a device 28 hops from the center led the rounds
 - [poll_collects_a_shard_twice](rounds/poll_collects_a_shard_twice.md): After a blackout, a shard's records were collected twice
 - [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site
@@ -555,16 +584,17 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [probes_and_stand_ins_after_partition](rounds/probes_and_stand_ins_after_partition.md): Probes and stand-ins congested the round after a partition
 - [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
 - [proposer_spins_on_notices](rounds/proposer_spins_on_notices.md): A proposer that led two regions never returned to its driver
-- [proposers_duel_after_a_stall](rounds/proposers_duel_after_a_stall.md): Open: two proposers delay the round after a stall (**open**)
+- [proposers_duel_after_a_stall](rounds/proposers_duel_after_a_stall.md): Two proposers delayed the round after a stall
 - [rank_change_delays_reminder](rounds/rank_change_delays_reminder.md): A restart changed the ranks twice, which delayed the reminder of an endorsement
 - [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record
 - [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
 - [repaired_device_stays_excluded](rounds/repaired_device_stays_excluded.md): A repaired device stayed excluded while two of its links were down
 - [repairs_outlast_their_faults](rounds/repairs_outlast_their_faults.md): A mesh bound no cycle for 20 minutes after its faults had ended
 - [repeated_records_outlast_overload](rounds/repeated_records_outlast_overload.md): Replies to repeated records outlasted an overload
+- [repetition_misses_first_cutoff](rounds/repetition_misses_first_cutoff.md): A lost shard batch was repeated just after the first cycle's cutoff
 - [replaced_sites_never_save_state](rounds/replaced_sites_never_save_state.md): The replacement of a binding round's sites stopped all later cycles
 - [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
-- [restart_during_start_needs_epoch](rounds/restart_during_start_needs_epoch.md): Open: council members that restart during the start never vote (**open**)
+- [restart_during_start_needs_epoch](rounds/restart_during_start_needs_epoch.md): Council members that restarted during the start never voted
 - [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
 - [restarted_proposer_lacks_phase_results](rounds/restarted_proposer_lacks_phase_results.md): A restarted proposer waited for results that its site already held
@@ -575,11 +605,16 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [rolling_restart_misses_reading](rounds/rolling_restart_misses_reading.md): A reading missed the binding round after a rolling restart (K23)
 - [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round
 - [second_reading_lost](rounds/second_reading_lost.md): A binding round counted the first of two readings of its window (**open**)
+- [shard_lists_overtake_their_reply](rounds/shard_lists_overtake_their_reply.md): A shard's fetches drew the same part several times
+- [short_period_demotes_leaders](rounds/short_period_demotes_leaders.md): A period that is shorter than the rounds bound hardly any cycle
+- [short_period_has_no_extra_round](rounds/short_period_has_no_extra_round.md): A recovery under a short period waits for the scheduled round (open) (**open**)
+- [signed_start_not_sent_again](rounds/signed_start_not_sent_again.md): A power failure just after the start's signature still needed an epoch
 - [site_needs_corrupt_member](rounds/site_needs_corrupt_member.md): One corrupt site member got honest devices suspended (fixed) (**open**)
 - [slow_failover](rounds/slow_failover.md): Dead collecting members cost a reading 34 to 90 s (**open**)
 - [slow_writes_interrupt_views](rounds/slow_writes_interrupt_views.md): Partly open: writes of a few seconds stalled the rounds of a small mesh (**open**)
 - [stale_outcome_settles](rounds/stale_outcome_settles.md): An outcome that arrived cycles late was labeled settled
 - [stale_poll_omits_acknowledged_input](rounds/stale_poll_omits_acknowledged_input.md): The answer to an old poll bound a later cycle
+- [stand_ins_repeat_summaries](rounds/stand_ins_repeat_summaries.md): Every stand-in summarized every other's batch during the votes
 - [start_waits_for_dead_member](rounds/start_waits_for_dead_member.md): The first start waited a round timeout for one dead member
 - [stealth_firmware_stops_rounds](rounds/stealth_firmware_stops_rounds.md): A corrupt first proposer stopped a mesh with a short period (**open**)
 - [streaming_regression](rounds/streaming_regression.md): Streaming sensors made every region run two roll calls (**open**)
@@ -667,21 +702,29 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [clock_correction_refills_allotment](state/clock_correction_refills_allotment.md): One binding round on wrong clocks refilled every allotment, and erased the drawdown
 - [commands_starve_state_batch](state/commands_starve_state_batch.md): Operator commands kept the state from being saved for whole cycles (**open**)
 - [correction_after_period_change](state/correction_after_period_change.md): A corrected clock error stopped the heads after a change of the period
+- [correction_during_round_unmeasured](state/correction_during_round_unmeasured.md): A correction during a round was not measured
 - [curtailment_scales_demand](state/curtailment_scales_demand.md): Curtailment scaled the demand of the built-in workflow
+- [deferred_term_lacks_cycle](state/deferred_term_lacks_cycle.md): A deferred term of numerics version 2 acted too early
 - [edited_offset_moves_reset](state/edited_offset_moves_reset.md): Editing a reset's offset could skip or repeat that reset
+- [edited_reset_day](state/edited_reset_day.md): A reset that a plan moved into another month refilled the allotment twice, or never
+- [epoch_charges_locked_round](state/epoch_charges_locked_round.md): Open: an epoch charges a round that was locked and never decided (**open**)
+- [estimate_settles](state/estimate_settles.md): An estimated state settled, and an older backup was discarded
 - [exact_correction_stops_irrigation](state/exact_correction_stops_irrigation.md): An exact correction of the clocks stopped irrigation for good
 - [initial_usage_survives_reset](state/initial_usage_survives_reset.md): `used_m3` survived a reset before the first binding round
 - [large_aquifer_stops_rounds](state/large_aquifer_stops_rounds.md): A large transient aquifer stopped the rounds
+- [late_commit_charges_state](state/late_commit_charges_state.md): A round that was committed after its cycle was charged (**open**)
 - [late_correction_stops_irrigation](state/late_correction_stops_irrigation.md): Clocks that ran up to the heads' time stopped an allocation that reads no head
-- [outage_passes_for_correction](state/outage_passes_for_correction.md): An outage passes for the correction of a backward step (open) (**open**)
+- [outage_passes_for_correction](state/outage_passes_for_correction.md): An outage passed for the correction of a backward step (**open**)
 - [partial_share_loses_heads](state/partial_share_loses_heads.md): A stage that failed or waited in one binding round lost its state (K4)
 - [period_change_scales_pumping](state/period_change_scales_pumping.md): After a change of `period`, an aquifer withdrew a multiple of the allocated water
 - [plan_drops_deferred_pumping](state/plan_drops_deferred_pumping.md): A plan dropped the deferred pumping of shared wells
 - [preview_omits_reset](state/preview_omits_reset.md): A preview omitted the next cycle's reset
 - [previous_balance_reads_usage](state/previous_balance_reads_usage.md): `previous.balance` read the usage at one device of a group, and 0 at the others
-- [replay_omits_retired_devices](state/replay_omits_retired_devices.md): A replay omits the devices that its epoch retires (open)
+- [replay_omits_retired_devices](state/replay_omits_retired_devices.md): A replay omitted the devices that its epoch retired
 - [short_correction_stops_irrigation](state/short_correction_stops_irrigation.md): The correction of a step of one to two periods stopped irrigation for good
+- [site_time_records_step](state/site_time_records_step.md): One site's wrong clocks could record a backward step
 - [split_council_waits_for_save](state/split_council_waits_for_save.md): Half a council waited for a save that the other half had left
+- [staggered_correction_stops_state](state/staggered_correction_stops_state.md): Clocks that were set one by one stopped the state for good
 - [unfinished_phase_loses_state](state/unfinished_phase_loses_state.md): Partly open: an epoch lost the state of a round with an unfinished phase
 - [unsaved_round_loses_state](state/unsaved_round_loses_state.md): A switch before the save lost every balance and head
 - [upgrade_drops_deferred_pumping](state/upgrade_drops_deferred_pumping.md): The first plan after an upgrade dropped the deferred pumping of shared wells
@@ -695,6 +738,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [simulate_drops_incomplete_input](testbed/simulate_drops_incomplete_input.md): Python's `simulate` left out an input that lacked a field
 - [simulate_ignores_period](testbed/simulate_ignores_period.md): Python's `simulate` ignored a `period` in the settings
 - [stopped_cluster_loses_ports](testbed/stopped_cluster_loses_ports.md): A stopped cluster lost its ports to the next one
+- [suspension_outlasts_blackout](testbed/suspension_outlasts_blackout.md): `simulate` printed "0 settled" after a blackout
 
 ## upgrades
 
@@ -708,6 +752,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [garbled_frames_stop_release](upgrades/garbled_frames_stop_release.md): Garbled frames stopped the transfer of a release
 - [gradual_upgrade](upgrades/gradual_upgrade.md): An upgrade that visited the council a few devices at a time never resumed
 - [interrupted_extraction_fills_disk](upgrades/interrupted_extraction_fills_disk.md): Each interrupted extraction left a copy of the executable
+- [old_launcher_has_no_probation](upgrades/old_launcher_has_no_probation.md): A device that was installed with f040e541 had no fallback from any later release
 - [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned
 - [release_exits_at_start](upgrades/release_exits_at_start.md): A release that exited at its start left no way to correct it
 - [release_fills_disks](upgrades/release_fills_disks.md): One oversized release filled every disk
@@ -730,13 +775,18 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 ## valve
 
 - [K30](valve/K30.md): A report under a mistyped `claim_id` was billed as further water
-- [K32](valve/K32.md): Two refusals of a claim that stay (K32, K33) (**open**)
+- [K32](valve/K32.md): A refusal of a claim that stays (K32) (**open**)
+- [K33](valve/K33.md): A valve with streaming readings got no water from a custom allocation (K33)
 - [checkpoint_skips_billed_cycle](valve/checkpoint_skips_billed_cycle.md): A valve controller with an intact checkpoint skipped a billed cycle
+- [claims_trust_own_clock](valve/claims_trust_own_clock.md): After a boot, claims trusted the device's own clock
 - [controller_drops_refused_report](valve/controller_drops_refused_report.md): The example controller deleted a report that its agent refused
+- [controller_stays_in_outage](valve/controller_stays_in_outage.md): After one outage, the example controller delivered outage water for ever
 - [early_restart_refuses_claim](valve/early_restart_refuses_claim.md): An agent that restarted during an outage refused its next claim
+- [interrupted_cycle_stated_as_missed](valve/interrupted_cycle_stated_as_missed.md): A device stated that it had missed a cycle that it then granted
 - [outage_water_stops_after_one_cycle](valve/outage_water_stops_after_one_cycle.md): The example controller stopped its outage water, closed valves at an upgrade, and ended on a NaN
 - [recent_claim_forgotten](valve/recent_claim_forgotten.md): A repeated report was billed twice, since idle cycles displaced its claim
 - [retired_agent_accepts_claims](valve/retired_agent_accepts_claims.md): A retired agent refused reports, but not claims
+- [retired_valve_last_delivery_unbilled](valve/retired_valve_last_delivery_unbilled.md): The last delivery of a retired valve was never billed
 - [small_maximum_refuses_true_volume](valve/small_maximum_refuses_true_volume.md): A small `max_m3` after an upgrade made the agent refuse a true volume
 - [valve_clock_ahead_skips_cycle](valve/valve_clock_ahead_skips_cycle.md): A boot with a clock in the next cycle skipped a round
 - [valve_clock_jump_stalls](valve/valve_clock_jump_stalls.md): A short forward jump of the clock stopped the valve controller for the length of the jump
