@@ -18,3 +18,4 @@ The refusal states the share of the rows that fits. It names a lower `region_siz
 **Left.** The planner counts three tables for a backup too, which may be one too many. So f040e541 may run a few meshes of several regions that are still refused.
 
 **Tests.** `the_planner_refuses_a_state_that_exceeds_a_disk_and_each_of_its_remedies_works` and `a_plan_may_keep_the_size_of_tables_that_fit_only_without_the_reserve`.
+The tester's script now passes, and so does a new plan for 48 agents with 20,000 rows. No test of the suite runs a table of that size.
