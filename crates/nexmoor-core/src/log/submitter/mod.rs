@@ -230,6 +230,9 @@ struct LatestRecord {
     needs_reply: bool,
     /// The leader that it was last addressed to, and whether that was asked to stand in.
     addressee: Option<(NodeId, bool)>,
+    /// Whether it went to a successor of the shard's first member before any poll. A successor that does not yet know of
+    /// the fault forwards it to the faulty member.
+    may_be_forwarded: bool,
     /// The later member that has confirmed a record of `cycle`, since the leader was silent.
     fallback: Option<NodeId>,
     final_records: Option<FinalRecords>,
@@ -396,7 +399,9 @@ impl Submitter {
             _ => {
                 // Under congestion, even a repeated poll says only that the record is still in a queue.
                 let transit_time = context.timeout * u32::from(!is_repetition) + context.queueing_allowance;
+                let is_lost = is_repetition && latest.may_be_forwarded && self.is_reminded(context);
                 context.draft.need == Need::Update
+                    && !is_lost
                     && !latest.flags.is_provisional
                     && latest.addressee == Some((leader, false))
                     && context.now < latest.time + transit_time
@@ -491,6 +496,7 @@ impl Submitter {
             needs_reply: draft.is_history_full
                 || (self.poll.is_none() && (draft.need > Need::Update || !position.is_in_window)),
             addressee: None,
+            may_be_forwarded: false,
             fallback,
             final_records: final_records.or(first_records),
             last_retry_time: None,
@@ -518,6 +524,7 @@ impl Submitter {
         if is_final {
             (poll.status, latest.addressee, latest.time) =
                 (PollStatus::Answered, Some((poll.leader, false)), context.now);
+            latest.may_be_forwarded = false;
             actions.push(Action::Send(Vec::from([poll.leader]), Handling::default()));
         }
         is_final
@@ -572,6 +579,10 @@ impl Submitter {
         let leader = (context.select_leader)(&members);
         let addressee = leader.map(|leader| (leader, handling.is_for_recipient));
         let previous = core::mem::replace(&mut latest.addressee, addressee);
+        if previous != addressee {
+            latest.may_be_forwarded =
+                self.poll.is_none() && leader != context.collectors.shard.first().copied();
+        }
         let is_confirmed_by_fallback = turn.is_none() && leader.is_some() && leader == latest.fallback;
         self.state = match self.state {
             State::AwaitingDecision { receipt_expiry: Some(expiry) }

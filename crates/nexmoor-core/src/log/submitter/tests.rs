@@ -21,6 +21,7 @@ struct Device {
     has_replicas: bool,
     unreachable: Vec<NodeId>,
     target: Option<(NodeId, bool)>,
+    queueing_allowance: Duration,
 }
 
 impl Device {
@@ -43,6 +44,7 @@ impl Device {
             has_replicas: true,
             unreachable: Vec::new(),
             target: None,
+            queueing_allowance: Duration::ZERO,
         }
     }
 
@@ -59,7 +61,7 @@ impl Device {
             can_reach_council: true,
             timeout: SECOND,
             round_timeout: SECOND * 15,
-            queueing_allowance: Duration::ZERO,
+            queueing_allowance: self.queueing_allowance,
             draft: self.draft,
             collectors: &Collectors { shard: SHARD.into(), region: REGION.into(), stand_in_index: 1 },
             target: self.target,
@@ -363,4 +365,19 @@ fn a_repeated_poll_of_the_shard_repairs_the_lost_record_of_a_new_boot() {
     let poll = Event::Poll { leader: LEADER, round: Round(1), time_s: 20, is_repetition: true };
     assert_eq!(device.run_pass(20.1, Some(poll)), [publish_to_all()]);
     assert_eq!(device.run_pass(22.0, Some(poll)), [send_once(LEADER), publish_to_all()]);
+}
+
+#[test]
+fn under_congestion_only_a_record_that_a_successor_may_have_forwarded_is_repeated_once() {
+    for (unreachable, leader, expected) in
+        [(vec![], LEADER, vec![]), (vec![LEADER], SHARD[1], vec![send_once(SHARD[1])])]
+    {
+        let mut device = Device { unreachable, queueing_allowance: SECOND * 40, ..Device::new() };
+        assert_eq!(device.store_input(1.0), [FINAL, send_once(leader)]);
+        let build_poll =
+            |is_repetition| Some(Event::Poll { leader, round: Round(1), time_s: 20, is_repetition });
+        assert_eq!(device.run_pass(12.0, build_poll(false)), []);
+        assert_eq!(device.run_pass(22.0, build_poll(true)), expected);
+        assert_eq!(device.run_pass(24.0, build_poll(true)), []);
+    }
 }
