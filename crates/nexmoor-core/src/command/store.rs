@@ -15,9 +15,10 @@ use crate::manifest::get_log_version;
 use crate::wire::{OperatorValues, RoundHeader};
 use crate::{LogId, Manifest, Round};
 
-/// The pending commands of one key: one that the next round can take, and one that follows a decision which has yet to
-/// arrive here. The lowest versions stay, so a command for a version that never comes blocks nothing.
-const MAX_PENDING_COUNT: usize = 2;
+/// The lowest versions of one key that stay pending: one that the next round can take, and one that follows a decision which
+/// has yet to arrive here. A command for a version that never comes therefore blocks nothing. The highest version stays
+/// too, so that a device that has missed several decisions still relays the current command.
+const LOWEST_VERSION_COUNT: usize = 2;
 
 /// The latest command for one key that a client has submitted at this device, or that was pending here at an epoch, until
 /// it is in force or outdated.
@@ -178,8 +179,10 @@ impl CommandStore {
         let get_rank = |command: &OperatorCommand| (Reverse(command.revision), command.compute_digest());
         let earlier =
             self.list_commands(command.get_key()).filter(|held| held.after_version < command.after_version);
+        let is_highest =
+            self.list_commands(command.get_key()).all(|held| held.after_version <= command.after_version);
         self.find_receipt(manifest, command).is_none()
-            && earlier.count() < MAX_PENDING_COUNT
+            && (earlier.count() < LOWEST_VERSION_COUNT || is_highest)
             && self.find_rival(command).is_none_or(|held| get_rank(command) < get_rank(held))
     }
 
@@ -192,8 +195,9 @@ impl CommandStore {
         self.pending.retain(|held| (held.get_key(), held.after_version) != rank);
         let index = self.pending.partition_point(|held| (held.get_key(), held.after_version) < rank);
         self.pending.insert(index, command.clone());
-        if self.list_commands(command.get_key()).count() > MAX_PENDING_COUNT {
-            self.pending.remove(self.pending.partition_point(|held| held.get_key() <= command.get_key()) - 1);
+        if self.list_commands(command.get_key()).count() > LOWEST_VERSION_COUNT + 1 {
+            let start = self.pending.partition_point(|held| held.get_key() < command.get_key());
+            self.pending.remove(start + LOWEST_VERSION_COUNT);
         }
     }
 
@@ -278,11 +282,10 @@ impl CommandStore {
                 != (&self.known.values, &self.pending, &self.local)
     }
 
-    /// Returns whether a command may have been turned away for lack of space.
-    pub fn is_full(&self) -> bool {
-        self.pending
-            .windows(MAX_PENDING_COUNT)
-            .any(|held| held[0].get_key() == held[held.len() - 1].get_key())
+    /// Returns the largest number of pending commands of one key.
+    pub fn get_max_pending_count(&self) -> usize {
+        let groups = self.pending.chunk_by(|first, second| first.get_key() == second.get_key());
+        groups.map(<[_]>::len).max().unwrap_or(0)
     }
 
     /// Returns the values of `round`, if `decided` are those of the previous round of the log `log_id`.

@@ -44,6 +44,10 @@ fn decide_quota(store: &mut CommandStore, round: u64, value: f64) {
     );
 }
 
+fn list_pending_versions(store: &CommandStore) -> Vec<u64> {
+    store.list_pending().iter().map(|command| command.after_version).collect()
+}
+
 fn build_next_state(store: &CommandStore, decided: ParameterState, round: u64) -> ParameterState {
     store
         .build_next_values(&create_manifest(), Some(LOG_ID), &build_values(decided), Round(round))
@@ -87,7 +91,20 @@ fn commands_for_versions_that_never_come_block_no_other() {
     for after_version in [u64::MAX, 1 << 50, 1 << 40, 0, 7] {
         store.insert_command(&manifest, &sign_quota(after_version, 1.0));
     }
-    assert_eq!(Vec::from_iter(store.list_pending().iter().map(|command| command.after_version)), [0, 7]);
+    assert_eq!(list_pending_versions(&store), [0, 7, u64::MAX]);
+}
+
+#[test]
+fn a_device_that_has_missed_several_decisions_keeps_the_latest_command() {
+    let (manifest, mut store) = (create_manifest(), CommandStore::default());
+    for after_version in [0, 12, 13, 14] {
+        let command = sign_quota(after_version, 1.0);
+        store.insert_command(&manifest, &command);
+        assert_eq!(store.list_pending().last(), Some(&command));
+    }
+    assert_eq!(list_pending_versions(&store), [0, 12, 14]);
+    // The flood of the displaced command must end here.
+    assert!(!store.is_command_new(&manifest, &sign_quota(13, 1.0)));
 }
 
 #[test]

@@ -75,10 +75,11 @@ fn apply_latest_decision(runtime: &mut Runtime, header: Option<&RoundHeader>) {
         (_, Some(header)) => (header.round, header.to_operator_values()),
         _ => return,
     };
-    let (mesh, was_full) = (runtime.environment.mesh.clone(), store.is_full());
+    let (mesh, previous_count) = (runtime.environment.mesh.clone(), store.get_max_pending_count());
     let store = &mut runtime.store.modify_state_lazily().device.commands;
     let is_changed = store.apply_decision(mesh.get_manifest(), round, &values);
-    if was_full && !store.is_full() {
+    // A device with several commands for one key has lagged behind the decisions, and may have dropped a further one.
+    if previous_count > 1 && store.get_max_pending_count() < previous_count {
         request_commands(runtime);
     }
     if is_changed {
