@@ -10,8 +10,8 @@ use crate::environment::Environment;
 use crate::time::Duration;
 use crate::timer::Timer;
 
-use crate::wire::{Echo, HelloCause};
-use crate::{Instant, NodeId};
+use crate::wire::{Echo, Hello, HelloCause};
+use crate::{Instant, NodeId, Round};
 
 /// Keeps a link in use under a long period, since Wi-SUN forgets a neighbor after 2,200 s without a frame.
 const MAX_CHALLENGE_INTERVAL: core::time::Duration = core::time::Duration::from_secs(1800);
@@ -82,6 +82,8 @@ pub(crate) struct Neighbor {
     pub is_silent: bool,
     /// Whether its latest hello after a connection was not that of a [`HelloCause::Newcomer`].
     pub is_incumbent: bool,
+    /// The [`Hello::configuration_round`] of its latest hello.
+    pub configuration_round: Round,
     /// When its latest echo has arrived, if that was wrong.
     wrong_answer_time: Option<Instant>,
     outbound_budget: ItemBudget,
@@ -448,8 +450,9 @@ impl Neighbors {
         self.0[index].requested_challenge.get_or_insert(time);
     }
 
-    pub fn handle_hello_cause(&mut self, index: usize, cause: HelloCause) {
-        match cause {
+    pub fn handle_hello(&mut self, index: usize, hello: &Hello) {
+        self.0[index].configuration_round = hello.configuration_round;
+        match hello.cause {
             HelloCause::Reconnection(_) => self.0[index].is_incumbent = true,
             HelloCause::Newcomer(_) => self.0[index].is_incumbent = false,
             _ => {}

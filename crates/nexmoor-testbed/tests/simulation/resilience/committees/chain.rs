@@ -2,12 +2,12 @@
 
 use nexmoor_core::NodeId;
 use nexmoor_core::archive::{PartStatus, verify_certificates};
-use nexmoor_core::wire::PartKey;
+use nexmoor_core::wire::{Message, PartKey};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::Topology;
 
 use super::repair::{Run, generate_mesh};
-use crate::schedules::inject_fault;
+use crate::schedules::{edit_messages, inject_fault};
 
 const PERIOD_S: f64 = 60.0;
 
@@ -82,4 +82,28 @@ fn the_state_stays_bounded_while_planned_council_members_are_dead() {
             assert_eq!(run.simulation.get_status(node).unwrap().configuration, run.get_configuration());
         }
     }
+}
+
+/// The one neighbor that sends configurations answers the hello with the previous one, which displaces the flood of the latest.
+#[test]
+fn a_device_that_has_missed_two_configurations_of_one_council_gets_both_when_it_returns() {
+    let mut run = Run::start(&generate_mesh(Topology::Robust, 96, 1, PERIOD_S));
+    let (offline, council) = (run.find_ordinary_node(), run.get_configuration().council.clone());
+    inject_fault(&mut run.simulation, FaultKind::Crash, &[offline], 2.5 * PERIOD_S);
+    let other_neighbors = run.mesh.get_peers(offline)[1..].iter().map(|peer| peer.node);
+    edit_messages(&mut run.simulation, other_neighbors, |message| {
+        !matches!(message, Message::Configuration(_))
+    });
+    for _ in 0..2 {
+        let configuration = run.get_configuration();
+        let mut members = configuration.regions[0].list_members().into_iter();
+        run.kill_nodes(&[members.find(|member| !council.contains(*member)).unwrap()]);
+        run.run_cycles(1);
+        assert_ne!(run.get_configuration(), configuration);
+        assert_eq!(run.get_configuration().council, council);
+    }
+    let expected = run.get_configuration();
+    run.simulation.run_for(0.5 * PERIOD_S + 1.0);
+    let configuration = run.simulation.get_status(offline).unwrap().configuration;
+    assert!(configuration == expected, "the device lacks the latest configuration");
 }
