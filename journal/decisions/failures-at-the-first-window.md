@@ -50,6 +50,8 @@ The share of answers on time over all eight cycles, with the rules above and the
 
 The target of 95% is missed with 1,000 devices. I traced seeds of these ranges while I chose the rules, so fresh seeds may gain less. Seeds 90808 and 90809 were at 100% before, and were not repeated.
 With 250 devices no cycle is lost any longer, but two seeds got worse: 90836 fell from 99.6 to 91.8%, and 90840 from 99.9 to 93.4%.
+Both scenarios were then run with eight simulation seeds, before these rules and some commits after them. 90840 was at least 99.9% on time in all 16 runs, so its loss was chance.
+90836 had at least 99.6% before, and 50, 95.6 and 96.4% in three runs afterwards. The one of those that was traced showed [an older bug](../bugs/rounds/returning_device_keeps_previous_configuration.md), which depends on when the configurations are decided. No new rule appeared in that trace, but eight runs do not exclude that one makes the bug likelier.
 The first cycle after the faults is still late at some devices: at 5% in seed 90817, where an extra round's outcome spreads during the window, and at 16% in seed 90836, whose replaced collecting site is scattered.
 
 ## What failed

@@ -29,7 +29,7 @@ So only additions, removals, narrowings and rotations count. A narrowing must co
 The manifest records the version of each restriction. Storing the limits with each device's state was the alternative. It was rejected, since states of 0.4.0 lack them, and council members would then compute different checkpoints.
 
 **One pending command, and a second slot.** A client's second command for the same version is refused with `command_pending`, unless it is a correction.
-A relay still needs room for a command that follows a decision which it has not received. Preferring the highest version there was the first idea, and is wrong: a corrupt agent can report any version to a client, and the signed command would block the key for good. So the two lowest versions stay.
+A relay still needs room for a command that follows a decision which it has not received. Preferring the highest version there was the first idea, and is wrong: a corrupt agent can report any version to a client, and the signed command would block the key for good. So the two lowest versions stay. The highest has since got [a third slot](../bugs/rounds/lagging_relays_drop_command.md), beside those.
 
 **Corrections.** The first design had none, because the first command may already be decided elsewhere, so that its correction fails after a 202. But then a quota of 800 that was typed for 8 during an outage was certain to take effect at the reconnection, possibly in a binding round. Release 0.4.0 allowed that correction.
 Now a signed revision ranks the commands for one version. At worst the first one still wins, and the status says so. Clients correct only once the mesh has failed to decide, since in a healthy mesh waiting lets both commands succeed.

@@ -10,4 +10,18 @@ A developer found it while tracing second rounds in the first cycle of `valley` 
 
 **Test.** `a_repeated_poll_of_the_shard_repairs_the_lost_record_of_a_new_boot`.
 
-**Open.** That fix did not repair seed 90812 of the independent generator, which still takes 48 s in two rounds. Devices 1899 and 1968, both neighbors of the corrupt leader 2039, get four polls of its successor and transmit no record until they are told that they are absent. A log of 1968 shows that the polls reach its participant, and that its submitter takes no action. The suspect is the other branch of `Submitter::is_on_way`, which trusts the reported queues without a limit of its own. That is not confirmed.
+**A second cause** remained in seed 90812 of the independent generator, which still took 48 s. A log of the submitters of devices 1899 and 1968 showed it. Both neighbor the corrupt leader 2039, so they turned to its successor within two seconds, before that member led.
+At its repeated polls, 21 and 22 s after their records had left, the reported queues allowed over 30 s. So both took their records to be still on their way, although the successor is next door.
+
+**Its fix.** A record that went to a successor before any poll may have been forwarded to the faulty member. The first repeated poll of the shard's site gets it again, whatever the queues. A general limit on the allowance would make every late device of a congested shard repeat its record.
+That cycle now takes one round and 26.0 s. The test is `under_congestion_only_a_record_that_a_successor_may_have_forwarded_is_repeated_once`.
+
+**Cost.** While a shard's first member is faulty, a record that is only queued can be sent twice. In `mixed` with 1,000 devices, scenario 91910, the median answers of cycles 5 and 6 moved both ways:
+
+| simulation seed | before | after |
+| --- | --- | --- |
+| 91910 | 121 s, on the [previous quota](lagging_relays_drop_command.md), and 39 s | none, and 181 s |
+| 1 | 96 and 24 s | 86 and 19 s |
+| 2 | 269 and 58 s | 82 and 19 s |
+
+Three runs of a mesh that is jammed for minutes show neither a gain nor a loss.
