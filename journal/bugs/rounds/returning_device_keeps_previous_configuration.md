@@ -7,6 +7,8 @@ The device asked again only if the decision changed the council, so the farm sta
 
 **Fix.** A device also asks again if that neighbor's own hello has stated a later configuration. If that hello arrives after the decision, the device still waits for the next test of the link.
 
+With this fix and [two](new_boot_ignores_repeated_poll.md) [others](lagging_relays_drop_command.md), eight simulation seeds of that scenario are at least 99.6% on time. Three of them had 50 to 96% before.
+
 **Cost.** One more hello on such a link.
 
 **Test.** `a_device_that_has_missed_two_configurations_of_one_council_gets_both_when_it_returns`.
