@@ -561,6 +561,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [hedge_behind_own_queue](rounds/hedge_behind_own_queue.md): A leader asked spare signers while its request was still queued
 - [held_records_count_as_presence](rounds/held_records_count_as_presence.md): Records that a leader had held since before a cut counted as presence
 - [image_before_start_votes](rounds/image_before_start_votes.md): Disk images from before the start decided a round again
+- [lagging_relays_drop_command](rounds/lagging_relays_drop_command.md): Lagging relays stopped the flood of a command (**open**)
 - [late_answers_close_no_batch](rounds/late_answers_close_no_batch.md): A connected quorum was polled again and again without a result
 - [late_readings_cost_rounds](rounds/late_readings_cost_rounds.md): Readings that were 0.1 s late took a round each
 - [late_recoveries](rounds/late_recoveries.md): Partly open: some recoveries of real agents take over 30 s (**open**)
@@ -573,7 +574,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [members_wait_for_each_others_table](rounds/members_wait_for_each_others_table.md): Two new members waited for each other's table, and their region got no outcome
 - [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
 - [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
-- [new_boot_ignores_repeated_poll](rounds/new_boot_ignores_repeated_poll.md): A new boot ignored the polls for its lost record (**open**)
+- [new_boot_ignores_repeated_poll](rounds/new_boot_ignores_repeated_poll.md): A new boot ignored the polls for its lost record
 - [one_device_holds_shard](rounds/one_device_holds_shard.md): One device made its collecting leader hold every record of the shard
 - [one_message_stops_rounds](rounds/one_message_stops_rounds.md): One message of 4 kB stopped all rounds for over 200 s
 - [outcome_refused_after_link_returns](rounds/outcome_refused_after_link_returns.md): A neighbor got no outcome after its link had returned
@@ -599,6 +600,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
 - [restarted_proposer_lacks_phase_results](rounds/restarted_proposer_lacks_phase_results.md): A restarted proposer waited for results that its site already held
 - [restarting_leader_stops_rounds](rounds/restarting_leader_stops_rounds.md): A leader in a crash loop stopped the rounds
+- [returning_device_keeps_previous_configuration](rounds/returning_device_keeps_previous_configuration.md): A returning farm kept the previous configuration
 - [returning_link_repeats_every_shard_batch](rounds/returning_link_repeats_every_shard_batch.md): A returning link made every shard repeat its batches
 - [reuse_hides_lost_region](rounds/reuse_hides_lost_region.md): Fixed: a reused summary delayed the report of a lost region
 - [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
