@@ -789,6 +789,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [recent_claim_forgotten](valve/recent_claim_forgotten.md): A repeated report was billed twice, since idle cycles displaced its claim
 - [retired_agent_accepts_claims](valve/retired_agent_accepts_claims.md): A retired agent refused reports, but not claims
 - [retired_valve_last_delivery_unbilled](valve/retired_valve_last_delivery_unbilled.md): The last delivery of a retired valve was never billed
+- [retirement_during_outage_water](valve/retirement_during_outage_water.md): The example controller missed a retirement during its outage water
 - [small_maximum_refuses_true_volume](valve/small_maximum_refuses_true_volume.md): A small `max_m3` after an upgrade made the agent refuse a true volume
 - [valve_clock_ahead_skips_cycle](valve/valve_clock_ahead_skips_cycle.md): A boot with a clock in the next cycle skipped a round
 - [valve_clock_jump_stalls](valve/valve_clock_jump_stalls.md): A short forward jump of the clock stopped the valve controller for the length of the jump

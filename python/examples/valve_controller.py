@@ -235,12 +235,12 @@ class Controller:
         return read_boot_clock()
 
     def check_outage_end(self) -> None:
-        """Restarts the outage time if this cycle has its binding round, which may come after the outage water."""
+        """Follows a retirement, and restarts the outage time if this cycle has had its binding round meanwhile."""
+        if self.allocation_stage is None:
+            return
         with contextlib.suppress(nexmoor.NexmoorError):
-            if (
-                self.allocation_stage is not None
-                and self.agent.get_binding_answer(self.allocation_stage).binding_cycle == self.get_cycle()
-            ):
+            self.read_status()
+            if self.agent.get_binding_answer(self.allocation_stage).binding_cycle == self.get_cycle():
                 self.outage_start_s = read_boot_clock()
 
     def deliver_water(self, claim_id: str, volume_m3: float, end_boot_s: float, cycle: int | None) -> None:

@@ -105,6 +105,15 @@ def test_a_retirement_ends_a_delivery_while_the_agent_can_still_take_its_report(
     assert_billed_deliveries(site, [(1001, pytest.approx(0.22, abs=0.03))])
 
 
+@pytest.mark.parametrize(("flow_m3_per_s", "expected_m3"), [(1.0, 2.0), (0.1, 1.0)])
+def test_a_retirement_during_the_outage_water_ends_it(site, flow_m3_per_s, expected_m3):
+    site.has_rounds, site.flow_m3_per_s = False, flow_m3_per_s
+    site.run_until(
+        100_590, (100_285, {"is_retiring": True}), (100_291, {"is_agent_down": True}), outage_m3=2.0
+    )
+    assert_billed_deliveries(site, [(1002, pytest.approx(expected_m3, abs=0.1))])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no status has shown the retirement")
 def test_known_issue_a_controller_that_is_off_during_the_retirement_delivers_unbilled_water(site):
     site.is_retiring, site.is_agent_down = True, True
