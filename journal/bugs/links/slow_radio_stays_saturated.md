@@ -48,4 +48,4 @@ The fragments of an item of up to 4,000 bytes now expire as a whole message does
 | have the ordinary lifetime | none | 23 | 26, 27 and 28 |
 | **also expire when a binding round starts** | none | 24 | 26 and 27 |
 
-The margin stays thin, since the test allows 29 s: five seeds miss their fourth cycle, as before. In seed 7 the backlog starts when the members behind the relay fetch operands that are still in its queue, and a stand-in leader sends its own. That is not changed.
+The margin stays thin, since the test allows 29 s: five seeds miss their fourth cycle, as before. In seed 7 the backlog starts when the members behind the relay fetch operands that are still in its queue, and a stand-in leader sends its own. Those fetches [now wait for the queue](fetches_copy_queued_operands.md).

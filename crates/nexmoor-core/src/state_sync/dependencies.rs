@@ -60,12 +60,11 @@ impl DependencySync {
         let is_unsent = is_request && matches!(dependencies[..], [Dependency::Decision(..)]);
         let is_lost = is_request && arrival.is_repetition && (*count == 1 || *is_first_copy);
         let timeout = match is_request && environment.mesh.has_collecting_sites() {
-            true => {
-                timing.get_operand_timeout(arrival.trail.len() as u32) + environment.get_queueing_allowance()
-            }
+            true => timing.get_operand_timeout(arrival.trail.len() as u32),
             false => timing.get_timeout(0).max(timing.get_round_airtime() / 2),
         };
-        let deadline = *since + timeout;
+        // A short item overtakes its operands in a long queue, to which each member's fetch would add another copy.
+        let deadline = *since + timeout + environment.get_queueing_allowance();
         (is_unsent || is_lost || environment.poll_deadline(Timer::DependencyFetch, deadline)).then_some(())?;
         *state = DependencyState::Fetched;
         (!is_unsent || self.admit_decision_fetch(environment, (arrival.source, dependencies[0])))
@@ -101,6 +100,22 @@ mod tests {
                 );
                 environment.now = environment.now + environment.timing.get_round_timeout();
                 fetch.is_some()
+            });
+            assert_eq!(fetches, expected, "is_repetition {is_repetition}");
+        }
+    }
+
+    #[test]
+    fn a_reported_queue_delays_the_fetch_of_an_operand_except_for_a_repetition() {
+        for (is_repetition, expected) in [(false, [false, false, true]), (true, [true, false, false])] {
+            let (mut sync, mut environment) = (DependencySync::default(), Environment::for_ring(7));
+            let (arrival, mut state) = create_request(&environment, is_repetition);
+            let (start, timeout) = (environment.now, environment.timing.get_round_timeout());
+            let fetches = [(0, true), (1, true), (4, false)].map(|(timeout_count, is_congested)| {
+                environment.now = start + timeout * timeout_count;
+                environment.congestion.record_delay(environment.now, 60 * u8::from(is_congested));
+                let dependencies = Vec::from([Dependency::Summary([0; 4])]);
+                sync.poll_fetch(&mut environment, (&arrival, &mut state), dependencies).is_some()
             });
             assert_eq!(fetches, expected, "is_repetition {is_repetition}");
         }
