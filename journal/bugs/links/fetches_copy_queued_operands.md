@@ -24,3 +24,5 @@ The last two rows differ from the second by no more than chance. In them, a corr
 **Left.** Seed 163 is not traced. In seed 31, late proposals also started polls of the clocks, and the stand-in led batches of its own. Neither is changed.
 
 **Tests.** That one, unchanged, and `a_reported_queue_delays_the_fetch_of_an_operand_except_for_a_repetition`.
+
+With the fix, no cycle is late in the 12 seeds of `known_issue_some_cycles_of_masts_miss_the_deadline`. That issue remains, in 12 of 180 cycles of seeds 1 to 60, so the test now tries those until one shows it.

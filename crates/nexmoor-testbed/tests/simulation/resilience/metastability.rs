@@ -73,10 +73,10 @@ fn a_reported_queue_keeps_no_waiting_client_from_a_round_that_fits_before_the_wi
     assert_eq!(get_total(&simulation, client), Some(16.0));
 }
 
-/// Asserts that the masts bind every cycle of 12 seeds, and returns the sorted times of the cycles after the first.
-fn measure_masts() -> Vec<f64> {
+/// Asserts that the masts bind every cycle of `seeds`, and returns the sorted times of the cycles after the first.
+fn measure_masts(seeds: impl Iterator<Item = u64>) -> Vec<f64> {
     let (scenario, mut times_s) = (create_masts(4), Vec::new());
-    for seed in get_seeds(1..13) {
+    for seed in seeds {
         let mut simulation = Simulation::new(&scenario, seed).unwrap();
         let costs = [0, 1, 2, 3].map(|cycle| CycleCost::measure_cycle(&mut simulation, &scenario, cycle));
         assert!(costs.iter().all(|cost| cost.unsettled_count == 0), "seed {seed}: {costs:?}");
@@ -88,15 +88,18 @@ fn measure_masts() -> Vec<f64> {
 
 #[test]
 fn hidden_terminals_stop_no_round() {
-    let times_s = measure_masts();
+    let times_s = measure_masts(get_seeds(1..13));
     assert!(times_s[times_s.len() * 2 / 3] < 30.0, "{times_s:.1?}");
 }
 
 #[test]
 #[should_panic(expected = "a cycle of the masts is late")]
 fn known_issue_some_cycles_of_masts_miss_the_deadline() {
-    let times_s = measure_masts();
-    assert!(times_s.last() < Some(&30.0), "a cycle of the masts is late: {times_s:.1?}");
+    // About one cycle in 15 is late.
+    for seed in get_seeds(1..61) {
+        let times_s = measure_masts(seed..seed + 1);
+        assert!(times_s.last() < Some(&30.0), "a cycle of the masts is late: {times_s:.1?}");
+    }
 }
 
 #[test]
