@@ -335,6 +335,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [cycle_start_drops_fragments](links/cycle_start_drops_fragments.md): A long item was dropped while it arrived
 - [degraded_detour_late](links/degraded_detour_late.md): Routes circled a ring to avoid a degraded device
 - [distant_links_untested](links/distant_links_untested.md): A dead leader counted as reachable for 35 s (fixed)
+- [fetches_copy_queued_operands](links/fetches_copy_queued_operands.md): Members fetched operands that were still in a relay's queue (**open**)
 - [flooder_is_readmitted](links/flooder_is_readmitted.md): A flooder was readmitted for every binding round (**open**)
 - [flooder_needed_by_council](links/flooder_needed_by_council.md): No round for a cycle, while the council lacked a repaired flooder
 - [forged_trail_flood](links/forged_trail_flood.md): A forged trail bypasses a link's rate limit (**open**)
@@ -348,7 +349,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [recreated_interface_receives_nothing](links/recreated_interface_receives_nothing.md): An idle agent received nothing after its interface was created again
 - [route_fan_out_exhausts_memory](links/route_fan_out_exhausts_memory.md): One message made a distant agent allocate 1.6 GiB
 - [slow_leader_links_lose_cycles](links/slow_leader_links_lose_cycles.md): A leader with slow links lost cycles
-- [slow_radio_stays_saturated](links/slow_radio_stays_saturated.md): After one fault, a slow radio stayed saturated for good
+- [slow_radio_stays_saturated](links/slow_radio_stays_saturated.md): After one fault, a slow radio stayed saturated for good (rarer now)
 
 ## modflow
 

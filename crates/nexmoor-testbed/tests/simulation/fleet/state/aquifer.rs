@@ -329,6 +329,9 @@ fn the_planner_refuses_a_state_that_exceeds_a_disk_and_each_of_its_remedies_work
         assert_eq!(lower_size.is_some(), names_region_size, "{error}");
         assert!(lower_size.is_none_or(|region_size| plan(24_000, region_size).is_ok()));
     }
+    // Small regions do not help where one member stores several.
+    let error = build_plan(&build_large_aquifer(60, 36_000, 16), KeySource::Seeded(1)).err().unwrap();
+    assert!(error.contains("the limit is 900000"), "{error}");
 }
 
 /// The step of under 2% leads to a manifest like one of an earlier release, which kept no reserve.
