@@ -145,8 +145,14 @@ impl RoundLog {
             (round.is_known, round.mesh) = (true, mesh.clone());
             let version = mesh.get_manifest().version;
             println!("  cycle {cycle} is bound under version {version}; the clocks are {:?}", round.clocks);
+            if round.clocks == Clocks::Right {
+                // An earlier manifest with a shorter period has higher cycle numbers, and cannot have bound any of those.
+                self.0.retain(|other| {
+                    other.is_known || other.cycle <= cycle || other.mesh.get_manifest().version >= version
+                });
+            }
         }
-        round
+        self.insert_round(cycle, mesh, unix_s)
     }
 
     /// Allows for a round of the present cycle that is decided, and whose outcome no device gets because of an outage.
