@@ -24,6 +24,11 @@ Seed 2004 then [stopped the rounds](../bugs/state/split_council_waits_for_save.m
 After those fixes, seeds 10000 to 10499 passed, on three successive builds, at 16 s of processor time each. A fourth build, with the present keys of the state, ran seeds 10500 to 10549.
 Seed 10520 failed there by a fault of the solver. It modeled a round that an outage may have hidden as at least an idle step, with the length that the cycle had under the running manifest. A later plan had given that cycle another length. The solver now also allows that no round was decided, and every answer of that seed matches.
 
+Two of 500 further seeds failed. Seed 12489 is [a locked round that a switch charges](../bugs/state/switch_charges_locked_round.md).
+Seed 12361 was the solver's fault. An outage at 520 s made it allow for a hidden round of cycle 30000008, by the running period of 60 s. A switch to 120 s then bound cycles 30000007 and 30000008.
+The second of those took the hidden round's index in the list, so the solver computed it first, from heads that lacked cycle 30000007. The product's curtailment had read the heads of that cycle, as it must.
+The solver now drops a hidden round once a later manifest has bound a lower cycle, and every answer of that seed matches.
+
 Few histories reach a replay, about one in a hundred, so the scripted tests in `fleet::state::recovery` cover that.
 
 It does not check previews, and adds and retires no device.

@@ -423,3 +423,11 @@ fn operator_histories_match_a_central_solver() {
     };
     assert_eq!(Vec::from_iter(get_seeds(0..6).filter(has_failed)), [0; 0], "these seeds have failed");
 }
+
+/// The proposer returns from a partition just before a switch, and the council locks cycle 30000014 as it switches.
+/// No device gets a share of that cycle, and the balances of the next one include it.
+#[test]
+#[should_panic(expected = "cycle 30000015: {")]
+fn known_issue_a_switch_counts_a_locked_round_that_has_reached_no_valve() {
+    run_history(12489);
+}
