@@ -49,3 +49,16 @@ The 5% of the airtime is a choice, not a measurement: the simulator does not run
 - The first prefix of a frame had 8 bytes, and the largest advertisement then exceeded the smallest frame, 49 bytes. No link frame starts with 0xbf, so 4 bytes suffice.
 - The first design noticed a wiped neighbor by its unresponsive link. A device that restarts quickly with the same link version never looks unresponsive, and would have run its installed executable for ever. Any handshake now restarts the advertisements.
 - A test that asserts that no timeout is due without work found a transfer that ended after the advertisements of that pass had been selected.
+
+## The upgrade from f040e541 on a bad radio
+
+60 real agents of f040e541, with valves, allotments and a transient aquifer, took a release of 4.4 MB at 20% loss and 5% bit flips. Their period was 60 s. Five were off with unsent reports, and one had 1 MiB free.
+
+| step | result |
+| --- | --- |
+| staging at the other 54 | 35 minutes |
+| the switch, with `--force` for the full disk | 11 s, and no cycle lost |
+| the full device, once its space was freed | followed by radio after 12 cycles without water |
+| the five that returned | followed by radio in 17 to 26 minutes, without water meanwhile |
+
+All 3,508 reports were billed once, and 3,840 heads and 378 balances matched a central solver. The stragglers' time is that of f040e541's channel, which has no checksums, so `stage-release` at such a device is much faster.

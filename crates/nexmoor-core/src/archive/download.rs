@@ -12,12 +12,13 @@ use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timer::Timer;
-use crate::wire::{Chunk, Item, PartKey};
+use crate::wire::{Chunk, Item, MAX_ITEM_BYTES, PartKey};
 use crate::{Instant, Mesh, NodeId};
 
 /// A download that has not been polled for this long is dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CHUNK_COUNT: u16 = 256;
+/// A region's part has its table, which fits an item, and its certificates.
+const MAX_CHUNK_COUNT: u16 = (2 * MAX_ITEM_BYTES).div_ceil(CHUNK_BYTES) as u16;
 /// The most chunks that are requested and have not arrived, so that a slow path builds no long queue.
 const MAX_OUTSTANDING_COUNT: usize = 96;
 /// The same for a request that is not about the current cycle. It covers a round trip across 4,000 devices. A backlog uses up
@@ -268,6 +269,12 @@ impl Downloads {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_part_may_exceed_the_largest_table() {
+        let max_bytes = usize::from(get_max_chunk_count(PartKey { cycle: 0, region: None })) * CHUNK_BYTES;
+        assert!(max_bytes > MAX_ITEM_BYTES + CERTIFICATE_BYTES, "a part has at most {max_bytes} bytes");
+    }
 
     #[test]
     fn a_health_report_or_page_of_several_chunks_fails_its_download() {
