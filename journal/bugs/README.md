@@ -269,6 +269,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [gap_fill_hides_faults](ledger/gap_fill_hides_faults.md): A recorder that filled a gap fetched no reports
 - [garbling_replicas_block_history](ledger/garbling_replicas_block_history.md): Replicas that withheld every report kept the recorder from asking the device
 - [held_back_device_billed](ledger/held_back_device_billed.md): The neighbor of a corrupt leaf was billed for water that it did not get
+- [large_part_never_recorded](ledger/large_part_never_recorded.md): The recorder could not fetch the rounds of a large aquifer
 - [late_report_in_neither_ledger](ledger/late_report_in_neither_ledger.md): A report that came after the ledger was moved was in no export
 - [ledger_falls_behind_valves](ledger/ledger_falls_behind_valves.md): With 4,000 valves, the ledger fell behind and its reports expired
 - [ledger_foreign_key_blocks_correction](ledger/ledger_foreign_key_blocks_correction.md): A user's foreign key blocked the correction of a bill
@@ -728,6 +729,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [site_time_records_step](state/site_time_records_step.md): One site's wrong clocks could record a backward step
 - [split_council_waits_for_save](state/split_council_waits_for_save.md): Half a council waited for a save that the other half had left
 - [staggered_correction_stops_state](state/staggered_correction_stops_state.md): Clocks that were set one by one stopped the state for good
+- [switch_charges_locked_round](state/switch_charges_locked_round.md): A switch charges a locked round that reached no valve (**open**)
 - [unfinished_phase_loses_state](state/unfinished_phase_loses_state.md): Partly open: an epoch lost the state of a round with an unfinished phase
 - [unsaved_round_loses_state](state/unsaved_round_loses_state.md): A switch before the save lost every balance and head
 - [upgrade_drops_deferred_pumping](state/upgrade_drops_deferred_pumping.md): The first plan after an upgrade dropped the deferred pumping of shared wells
