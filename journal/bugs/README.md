@@ -573,6 +573,7 @@ An entry names its tests as they were at the time. A `known_issue_` test is rena
 - [leftover_batch_delays_the_next_poll](rounds/leftover_batch_delays_the_next_poll.md): A batch without a round delayed the next scheduled round
 - [local_acknowledgment_races_reply](rounds/local_acknowledgment_races_reply.md): Without replicas, a submission that did not wait got a 202 at random
 - [lost_demands](rounds/lost_demands.md): A stored input got no round in time (fixed)
+- [lost_disk_after_blackout](rounds/lost_disk_after_blackout.md): Without replicas, a lost disk just after a blackout stops the rounds
 - [members_wait_for_each_others_table](rounds/members_wait_for_each_others_table.md): Two new members waited for each other's table, and their region got no outcome
 - [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
 - [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
